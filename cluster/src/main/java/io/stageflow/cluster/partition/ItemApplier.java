@@ -5,6 +5,7 @@ import io.stageflow.cluster.graph.proto.GraphItem;
 import io.stageflow.cluster.graph.proto.ItemKind;
 import io.stageflow.cluster.graph.proto.ItemLineage;
 import io.stageflow.cluster.graph.proto.ItemPosition;
+import io.stageflow.cluster.graph.proto.OutcomeId;
 import io.stageflow.cluster.graph.proto.PendingItem;
 import io.stageflow.cluster.graph.proto.RequestTracking;
 import io.stageflow.cluster.graph.proto.RoutedItems;
@@ -123,6 +124,7 @@ final class ItemApplier {
     void applyItems(
             StageTransaction transaction, String key, RoutedItems routed, ByteString body, ItemLineage lineage) {
         int itemCount = routed.getItemsCount();
+        ItemLineage itemLineage = itemCount == 1 ? lineage : removeUnappliedOutcome(lineage);
         if (itemCount == 0) {
             transaction.addRelease(key, body);
         }
@@ -135,10 +137,12 @@ final class ItemApplier {
                             body.isEmpty() || (itemCount == 1 && keepsKey(item, key))
                                     ? body
                                     : BodyShares.appendShare(body, key, index, itemCount))
-                    .setLineage(hasFailed ? lineage : removeFailureNumber(lineage))
+                    .setLineage(hasFailed ? itemLineage : removeFailureNumber(itemLineage))
                     .build();
             if (hasFailed) {
                 FailedItemTable.addItem(transaction.partition, pending, item.getExceptionClass());
+            } else if (item.getPosition().getKind() == ItemKind.REQUEST_RESULT && lineage.hasUnappliedOutcome()) {
+                deleteOutcome(transaction, key, lineage);
             } else if (item.getPosition().getKind() == ItemKind.REQUEST_RESULT) {
                 passResult(transaction, key, item.getValue(), lineage);
             } else if (keepsKey(item, key)) {
@@ -163,6 +167,17 @@ final class ItemApplier {
         }
         transaction.flushOutputs();
         return failedAgain.build();
+    }
+
+    /** If an item is all that its request has become, a repetition of the request counts as a new one. */
+    void discardItems(StageTransaction transaction, ItemIds ids) {
+        for (FailedItem item : FailedItemTable.removeItems(transaction.partition, ids)) {
+            PendingItem pending = item.getPending();
+            transaction.addRelease(pending.getItem().getKey(), pending.getBodyReference());
+            if (pending.getLineage().hasUnappliedOutcome()) {
+                deleteOutcome(transaction, pending.getItem().getKey(), pending.getLineage());
+            }
+        }
     }
 
     /** Returns an empty result, and changes nothing, if the stage is not in effect or emits to a full queue. */
@@ -213,7 +228,7 @@ final class ItemApplier {
         if (exceptionClass != null) {
             return Optional.of(FailedItemTable.addItem(transaction.partition, pending, exceptionClass));
         }
-        commitCall(transaction, state, removeFailureNumber(pending.getLineage()));
+        commitCall(transaction, state, removeUnappliedOutcome(removeFailureNumber(pending.getLineage())));
         return Optional.empty();
     }
 
@@ -242,14 +257,30 @@ final class ItemApplier {
             OutcomeTable.updateOutcome(
                     transaction.partition, key, lineage.getResultToken(), outcome -> outcome.setResult(result));
         } else {
-            GraphItem.Builder item = GraphItem.newBuilder()
-                    .setPosition(ItemPosition.newBuilder().setKind(ItemKind.REQUEST_RESULT))
-                    .setKey(lineage.getResultKey())
-                    .setValue(result);
-            addToOutbox(
-                    transaction,
-                    PendingItem.newBuilder().setItem(item).setLineage(lineage).build());
+            forwardResult(transaction, lineage.getResultKey(), result, lineage);
         }
+    }
+
+    private void deleteOutcome(StageTransaction transaction, String key, ItemLineage lineage) {
+        OutcomeId id = lineage.getUnappliedOutcome();
+        if (key.equals(id.getKey())) {
+            OutcomeTable.deleteOutcome(
+                    transaction.partition,
+                    id,
+                    PartitionLayout.decodeMessageId(lineage).toString());
+        } else {
+            forwardResult(transaction, id.getKey(), ByteString.EMPTY, lineage);
+        }
+    }
+
+    private void forwardResult(StageTransaction transaction, String key, ByteString result, ItemLineage lineage) {
+        GraphItem.Builder item = GraphItem.newBuilder()
+                .setPosition(ItemPosition.newBuilder().setKind(ItemKind.REQUEST_RESULT))
+                .setKey(key)
+                .setValue(result);
+        addToOutbox(
+                transaction,
+                PendingItem.newBuilder().setItem(item).setLineage(lineage).build());
     }
 
     private void applyTrackedItems(
@@ -265,17 +296,14 @@ final class ItemApplier {
                 tracking,
                 PartitionLayout.decodeMessageId(lineage).toString());
         int earlierForwardedCount = transaction.forwardedCount;
-        applyItems(
-                transaction,
-                key,
-                routed,
-                body,
-                tracking.getAwaitsResult()
-                        ? lineage.toBuilder()
-                                .setResultKey(key)
-                                .setResultToken(tracking.getToken())
-                                .build()
-                        : lineage);
+        ItemLineage.Builder tracked = lineage.toBuilder();
+        if (tracking.getAwaitsResult()) {
+            tracked.setResultKey(key).setResultToken(tracking.getToken());
+        }
+        if (transaction.formatVersion >= FormatVersions.FORMAT_2) {
+            tracked.setUnappliedOutcome(OutcomeTable.createId(key, tracking));
+        }
+        applyItems(transaction, key, routed, body, tracked.build());
         if (tracking.getAwaitsResult() && transaction.forwardedCount != earlierForwardedCount) {
             OutcomeTable.updateOutcome(
                     transaction.partition, key, tracking.getToken(), outcome -> outcome.setHasForwardedItems(true));
@@ -304,6 +332,12 @@ final class ItemApplier {
                 .setEpoch(stream.getEpoch())
                 .setSequence(sequence)
                 .build();
+    }
+
+    private static ItemLineage removeUnappliedOutcome(ItemLineage lineage) {
+        return lineage.hasUnappliedOutcome()
+                ? lineage.toBuilder().clearUnappliedOutcome().build()
+                : lineage;
     }
 
     private static ItemLineage removeFailureNumber(ItemLineage lineage) {

@@ -392,10 +392,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
     }
 
     private byte[] discardItems(int groupId, GroupTransaction state, ItemIds ids) {
-        StageTransaction transaction = openTransaction(groupId, state);
-        FailedItemTable.removeItems(state, ids)
-                .forEach(item -> transaction.addRelease(
-                        item.getPending().getItem().getKey(), item.getPending().getBodyReference()));
+        applier.discardItems(openTransaction(groupId, state), ids);
         return NO_RESULT;
     }
 

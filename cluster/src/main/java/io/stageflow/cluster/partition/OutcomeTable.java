@@ -1,5 +1,6 @@
 package io.stageflow.cluster.partition;
 
+import io.stageflow.cluster.graph.proto.OutcomeId;
 import io.stageflow.cluster.graph.proto.RequestTracking;
 import io.stageflow.cluster.graph.proto.StoredOutcome;
 import io.stageflow.core.graph.Codec;
@@ -39,12 +40,30 @@ final class OutcomeTable {
                         .setContentHash(tracking.getContentHash())
                         .build()
                         .toByteArray());
-        long expiryMillis = tracking.getEpochMillis() + tracking.getRetentionMillis();
+        long expiryMillis = getExpiryMillis(tracking);
         state.put(createExpiryKey(expiryMillis, outcomeKey), new byte[0]);
         if (expiryMillis < PartitionLayout.readNumber(state, EXPIRY_CURSOR_KEY)) {
             PartitionLayout.writeNumber(state, EXPIRY_CURSOR_KEY, expiryMillis);
         }
         deleteExpiredOutcomes(state, tracking.getEpochMillis());
+    }
+
+    static OutcomeId createId(String key, RequestTracking tracking) {
+        return OutcomeId.newBuilder()
+                .setKey(key)
+                .setToken(tracking.getToken())
+                .setExpiryMillis(getExpiryMillis(tracking))
+                .build();
+    }
+
+    /** Deletes the outcome of {@code requestId}, and its expiry entry, which would delete a later one early. */
+    static void deleteOutcome(KeyValueTransaction state, OutcomeId id, String requestId) {
+        byte[] outcomeKey = PartitionLayout.createTextKey(OUTCOME_TABLE, id.getKey(), id.getToken());
+        StoredOutcome outcome = Codec.decodeTrusted(StoredOutcome::parseFrom, state.get(outcomeKey));
+        if (outcome.getRequestId().equals(requestId)) {
+            state.delete(outcomeKey);
+            state.delete(createExpiryKey(id.getExpiryMillis(), outcomeKey));
+        }
     }
 
     /** Changes an outcome, unless it has expired or has its result. */
@@ -78,6 +97,10 @@ final class OutcomeTable {
                 expiryKeys.size() < MAX_EXPIRED_COUNT
                         ? nowMillis
                         : ByteBuffer.wrap(expiryKeys.getLast()).getLong(1));
+    }
+
+    private static long getExpiryMillis(RequestTracking tracking) {
+        return tracking.getEpochMillis() + tracking.getRetentionMillis();
     }
 
     private static byte[] createExpiryKey(long expiryMillis, byte[] outcomeKey) {
