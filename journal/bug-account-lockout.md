@@ -17,4 +17,4 @@ new. A refused attempt reads it. Not measured. The hashes outlast the account, a
 
 An attacker with a new address every 30 s still locks an account for its owner's new addresses. Before the password is checked, the owner's
 attempt and such a guess are the same input. A server that checks the first must check all the others, which ends the bound on
-guesses per account. No fix can keep both, and the bound protects the mail. The third test shows this as an expected failure.
+guesses per account. No fix can keep both, and the bound protects the mail. One test shows this as an expected failure.

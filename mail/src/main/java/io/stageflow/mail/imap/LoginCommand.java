@@ -24,11 +24,15 @@ record LoginCommand(ImapContext context, ImapConnection connection) {
         String userName = credentials.get(0);
         String password = credentials.get(1);
         UserDirectory directory = context.directory();
+        // All login names of an account share its limits. As a local part, its id is not converted like a domain.
+        String accountName = awaitDirectory(directory.findAccountId(userName))
+                .map(id -> id + "@")
+                .orElse(userName);
         // The throttle's permits are free again before the account's partition must answer.
         CompletableFuture<UserDirectory.Account> pendingAccount = context.loginThrottle()
                 .runAttempt(
                         connection.getClientAddress(),
-                        userName,
+                        accountName,
                         () -> awaitDirectory(directory.startLogin(userName, password)))
                 .orElseThrow(() -> {
                     recordLogin(userName, "Wrong user name or password");

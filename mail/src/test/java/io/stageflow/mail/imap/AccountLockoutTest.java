@@ -5,17 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.testing.InMemoryRuntime;
+import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.RegistryStage;
 import io.stageflow.mail.smtp.SmtpFixture;
 import io.stageflow.testsupport.ExpectedFailure;
+import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The failed logins of other clients do not lock a user out. */
 class AccountLockoutTest {
@@ -59,6 +66,39 @@ class AccountLockoutTest {
         assertThat(tryLogin("127.0.1.2", Optional.of("ann")))
                 .as("login with the correct password from a new address")
                 .isTrue();
+    }
+
+    @Test
+    void countsTheFailuresOfAllLoginNamesOfAnAccount(@TempDir Path indexDirectory) throws IOException {
+        AtomicLong checkCount = new AtomicLong();
+        UserDirectory directory = new UserDirectory() {
+            @Override
+            public CompletableFuture<List<Account>> resolveRecipient(String address) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public CompletableFuture<Optional<String>> findAccountId(String userName) {
+                return CompletableFuture.completedFuture(Optional.of("id"));
+            }
+
+            @Override
+            public CompletableFuture<Optional<Account>> authenticate(String userName, String password) {
+                checkCount.incrementAndGet();
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
+        };
+        try (ImapFixture fixture = new ImapFixture(indexDirectory, directory)) {
+            List<ImapFixture.Client> clients = new ArrayList<>();
+            for (int index = 0; index <= LoginLimits.PAIR_BURST_COUNT; index++) {
+                clients.add(fixture.connectClient());
+                clients.getLast().sendLine("tag LOGIN name%d@example.test wrong".formatted(index));
+            }
+            for (ImapFixture.Client client : clients) {
+                assertThat(client.readUntil("tag ")).startsWith("tag NO");
+            }
+        }
+        assertThat(checkCount).hasValue(LoginLimits.PAIR_BURST_COUNT);
     }
 
     private LoginThrottle createThrottle() {
