@@ -1,5 +1,6 @@
 package io.stageflow.mail.directory;
 
+import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
@@ -29,7 +30,7 @@ final class LdapLookup {
     record Match(Entry entry, LdapServers servers) {}
 
     private interface Search {
-        void runSearch(LdapServers servers, SearchRequest request) throws IOException, LDAPException;
+        void runSearch(List<LdapServers> alternatives, SearchRequest request) throws IOException, LDAPException;
     }
 
     static final List<String> GROUP_ATTRIBUTES = List.of("objectClass", "member", "uniqueMember", "memberUid");
@@ -45,6 +46,7 @@ final class LdapLookup {
 
     private final LdapUserStore.Options options;
     private final List<LdapServers> allServers;
+    private final List<LdapServers> mainServers;
     private final List<Match> matches = new ArrayList<>();
     private final Set<String> visitedEntries = new HashSet<>();
     private final Set<List<String>> visitedReferences = new HashSet<>();
@@ -54,6 +56,7 @@ final class LdapLookup {
     LdapLookup(LdapUserStore.Options options, List<LdapServers> allServers) {
         this.options = options;
         this.allServers = allServers;
+        this.mainServers = List.of(allServers.getFirst());
     }
 
     /**
@@ -66,7 +69,7 @@ final class LdapLookup {
                     .equals(UserDirectory.normalizeUserName(addresses.getFirst()))) {
                 requireCompleteSearch();
             }
-            collectUsers(allServers.getFirst(), options.createRequest(Filter.encodeValue(address)));
+            collectUsers(mainServers, options.createRequest(Filter.encodeValue(address)));
             if (!matches.isEmpty()) {
                 return matches;
             }
@@ -79,7 +82,7 @@ final class LdapLookup {
     boolean containsUser(Filter filter) throws IOException, LDAPException {
         SearchRequest request = options.createRequest("*");
         request.setFilter(filter);
-        collectUsers(allServers.getFirst(), request);
+        collectUsers(mainServers, request);
         if (matches.isEmpty()) {
             requireCompleteSearch();
         }
@@ -88,7 +91,7 @@ final class LdapLookup {
 
     /** Passes all pages of {@code request} to {@code consumer}, and returns the references that it cannot follow. */
     Set<String> scanEntries(SearchRequest request, Consumer<SearchResult> consumer) throws IOException, LDAPException {
-        scanServers(allServers.getFirst(), request, consumer);
+        scanServers(mainServers, request, consumer);
         return unfollowedUrls;
     }
 
@@ -105,10 +108,12 @@ final class LdapLookup {
         return GROUP_CLASSES.stream().anyMatch(entry::hasObjectClass) && !entry.hasObjectClass("posixAccount");
     }
 
-    private void collectUsers(LdapServers servers, SearchRequest request) throws IOException, LDAPException {
+    /** Returns whether the server had an entry or a reference. */
+    private boolean collectUsers(List<LdapServers> alternatives, SearchRequest request)
+            throws IOException, LDAPException {
         Map<String, Entry> entries = new LinkedHashMap<>();
         Set<List<String>> references = new LinkedHashSet<>();
-        servers.runOperation(pool -> {
+        LdapServers servers = LdapServers.runOnAny(alternatives, pool -> {
             try {
                 new LdapSearch(
                                 pool,
@@ -143,12 +148,13 @@ final class LdapLookup {
             }
         }
         followReferences(references, request, this::collectUsers);
+        return !entries.isEmpty() || !references.isEmpty();
     }
 
-    private void scanServers(LdapServers servers, SearchRequest request, Consumer<SearchResult> consumer)
+    private void scanServers(List<LdapServers> alternatives, SearchRequest request, Consumer<SearchResult> consumer)
             throws IOException, LDAPException {
         Set<List<String>> references = new LinkedHashSet<>();
-        servers.runOperation(pool -> {
+        LdapServers.runOnAny(alternatives, pool -> {
             LDAPConnection connection = pool.getConnection();
             try {
                 new LdapSearch(
@@ -181,9 +187,10 @@ final class LdapLookup {
     private void followReferences(Set<List<String>> references, SearchRequest request, Search search)
             throws IOException, LDAPException {
         for (List<String> urls : references) {
-            if (visitedReferences.add(
-                    Stream.concat(urls.stream(), Stream.of(request.getFilter().toString()))
-                            .toList())) {
+            if (visitedReferences.add(Stream.concat(
+                            urls.stream(),
+                            Stream.of(request.getBaseDN(), request.getFilter().toString()))
+                    .toList())) {
                 followReference(urls, request, search);
             }
         }
@@ -198,13 +205,16 @@ final class LdapLookup {
                 request.setBaseDN(memberName.replaceFirst("#'[01]*'B$", ""));
                 request.setScope(SearchScope.BASE);
                 request.setFilter(Filter.createORFilter(request.getFilter(), GROUP_FILTER));
-                collectUsers(servers, request);
+                // A referred server need not refer back for a name outside its subtree.
+                if (!collectUsers(List.of(servers), request) && !mainServers.contains(servers)) {
+                    collectUsers(mainServers, request);
+                }
             }
         }
         for (String userId : listValues(group, "memberUid")) {
             SearchRequest request = options.createRequest("*");
             request.setFilter(Filter.createANDFilter(Filter.createEqualityFilter("uid", userId), request.getFilter()));
-            collectUsers(allServers.getFirst(), request);
+            collectUsers(mainServers, request);
         }
     }
 
@@ -216,21 +226,35 @@ final class LdapLookup {
             if (SYSTEM_PARTITION.matcher(url.getBaseDN().toString()).matches()) {
                 return;
             }
-            for (LdapServers servers : allServers) {
-                if (servers.containsServer(url)) {
-                    SearchRequest referredRequest = request.duplicate();
-                    if (url.baseDNProvided()) {
-                        referredRequest.setBaseDN(url.getBaseDN());
-                    }
-                    search.runSearch(servers, referredRequest);
-                    return;
+            List<LdapServers> alternatives = listServers(urls, url.getBaseDN());
+            if (!alternatives.isEmpty()) {
+                SearchRequest referredRequest = request.duplicate();
+                if (url.baseDNProvided()) {
+                    referredRequest.setBaseDN(url.getBaseDN());
                 }
+                search.runSearch(alternatives, referredRequest);
+                return;
             }
         }
         unfollowedUrls.addAll(urls);
         if (isMemberRequest(request)) {
             requireCompleteSearch();
         }
+    }
+
+    /** Returns the configured servers of those {@code urls} that name {@code baseName}. */
+    private List<LdapServers> listServers(List<String> urls, DN baseName) throws LDAPException {
+        List<LdapServers> alternatives = new ArrayList<>();
+        for (String text : urls) {
+            LDAPURL url = new LDAPURL(text);
+            if (url.getBaseDN().equals(baseName)) {
+                allServers.stream()
+                        .filter(servers -> servers.containsServer(url))
+                        .findFirst()
+                        .ifPresent(alternatives::add);
+            }
+        }
+        return alternatives;
     }
 
     private void requireCompleteSearch() throws IOException {

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +54,7 @@ final class LdapServers implements AutoCloseable {
 
     private final List<Server> servers = new ArrayList<>();
     private volatile int preferredIndex;
+    private volatile long lastFailureNanos = System.nanoTime();
 
     LdapServers(List<String> urls, BindRequest bindRequest) throws LDAPException {
         for (String text : urls) {
@@ -67,6 +70,26 @@ final class LdapServers implements AutoCloseable {
         return servers.stream()
                 .anyMatch(server -> server.url.getHost().equalsIgnoreCase(url.getHost())
                         && (server.url.getPort() == url.getPort() || !url.portProvided()));
+    }
+
+    /**
+     * Tries {@code alternatives} in the order of their last failures, oldest first, and returns the one that answered.
+     */
+    static LdapServers runOnAny(List<LdapServers> alternatives, Operation<?> operation) throws IOException {
+        List<LdapServers> remaining = new ArrayList<>(alternatives);
+        while (true) {
+            LdapServers candidate =
+                    Collections.min(remaining, Comparator.comparingLong(servers -> servers.lastFailureNanos));
+            remaining.remove(candidate);
+            try {
+                candidate.runOperation(operation);
+                return candidate;
+            } catch (IOException failure) {
+                if (remaining.isEmpty()) {
+                    throw failure;
+                }
+            }
+        }
     }
 
     <T> T runOperation(Operation<T> operation) throws IOException {
@@ -95,6 +118,7 @@ final class LdapServers implements AutoCloseable {
                 failures.add("url=%s failed with resultCode=%s".formatted(server.url, failure.getResultCode()));
             }
         }
+        lastFailureNanos = System.nanoTime();
         throw new IOException("no LDAP server answered: " + failures);
     }
 

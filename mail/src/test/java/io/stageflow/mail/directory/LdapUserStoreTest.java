@@ -160,6 +160,45 @@ class LdapUserStoreTest {
     }
 
     @Test
+    void expandsAReferredGroupWithAMemberOnTheMainServer() throws IOException {
+        Server child = new Server(
+                "",
+                formatEntry(
+                        "team",
+                        "groupOfNames",
+                        "mail: team@a.test",
+                        "member: cn=bob,o=test",
+                        "member: cn=deleted,o=test"));
+        Server parent = new Server("", formatUser("bob"), formatReference("team", child.url + "/cn=team,o=test"));
+        try (TestProcess _ = child.startProcess();
+                TestProcess _ = parent.startProcess()) {
+            assertThat(resolveMailboxes(
+                            openDirectory(List.of(parent.url), List.of(child.url), "o=test"), "team@a.test"))
+                    .containsExactly(BOB);
+        }
+    }
+
+    @Test
+    void failsOverBetweenTheUrlsOfAReference() throws IOException {
+        String stoppedUrl = new Server("").url;
+        Server child = new Server("", formatUser("bob"));
+        Server parent = new Server(
+                "",
+                formatEntry(
+                        "bob",
+                        "referral",
+                        "ref: " + stoppedUrl + "/cn=bob,o=test",
+                        "ref: " + child.url + "/cn=bob,o=test"));
+        try (TestProcess _ = child.startProcess();
+                TestProcess _ = parent.startProcess()) {
+            StoredDirectory directory = openDirectory(List.of(parent.url), List.of(stoppedUrl, child.url), "o=test");
+            assertThat(resolveMailboxes(directory, BOB)).containsExactly(BOB);
+            assertThat(directory.authenticate(BOB, "secret").join()).isPresent();
+            awaitScan(stoppedUrl, child.url);
+        }
+    }
+
+    @Test
     void expandsGroupsAndAcceptsUnusualValues() throws IOException {
         Server server = new Server(
                 "",
