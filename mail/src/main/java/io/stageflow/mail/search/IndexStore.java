@@ -35,6 +35,7 @@ final class IndexStore implements DeferredStore {
 
     private final List<RangeReader> buffered = new ArrayList<>();
     private Deletions deletions = new Deletions();
+    private long partitionRemovalCount;
     private volatile boolean isCommitNeeded;
 
     IndexStore(Path directory, long memoryBytes) throws IOException {
@@ -121,6 +122,9 @@ final class IndexStore implements DeferredStore {
         }
         // The deletion must not apply to documents that are added later.
         commit();
+        synchronized (this) {
+            partitionRemovalCount++;
+        }
     }
 
     /**
@@ -178,7 +182,9 @@ final class IndexStore implements DeferredStore {
         IndexVolumes.Readers readers;
         List<RangeReader> ranges;
         boolean hasEarlyResults;
+        long removalCount;
         synchronized (this) {
+            removalCount = partitionRemovalCount;
             covered = coverage.getOrDefault(partitionId, new SequenceSet()).copy();
             hasEarlyResults = !SequenceSets.computeDifference(
                             earlySpans.getOrDefault(partitionId, new SequenceSet()), covered)
@@ -190,7 +196,7 @@ final class IndexStore implements DeferredStore {
             MailboxQuery query =
                     new MailboxQuery(partitionId, key, indexQuery, /* listsMessages= */ hasEarlyResults, hits);
             for (LeafReaderContext leaf : readers.listLeaves()) {
-                query.searchSegment(leaf.reader(), answerCache);
+                query.searchSegment(leaf.reader(), answerCache, removalCount);
             }
             for (RangeReader range : ranges) {
                 query.searchRange(range);

@@ -39,9 +39,14 @@ final class MailboxQuery {
         searchDocuments(range, MailboxSegment.listDocuments(range, mailboxTerm), hits);
     }
 
-    void searchSegment(LeafReader segment, SegmentAnswerCache cache) throws IOException {
+    void searchSegment(LeafReader segment, SegmentAnswerCache cache, long partitionRemovalCount) throws IOException {
         var key = new SegmentAnswerCache.Key(
-                segment.getCoreCacheHelper().getKey(), partitionId, mailboxTerm, query, listsMessages);
+                segment.getCoreCacheHelper().getKey(),
+                partitionId,
+                partitionRemovalCount,
+                mailboxTerm,
+                query,
+                listsMessages);
         IndexAnswer answer = cache.answers.getIfPresent(key);
         if (answer == null) {
             int[] documents = MailboxSegment.listDocuments(segment, mailboxTerm);

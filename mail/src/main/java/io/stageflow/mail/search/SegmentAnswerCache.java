@@ -19,9 +19,11 @@ final class SegmentAnswerCache {
 
     private static final int ENTRY_OVERHEAD_BYTES = 512;
 
+    /** A removed partition can reuse its sequences while its documents are still in {@code segment}. */
     record Key(
             IndexReader.CacheKey segment,
             int partitionId,
+            long partitionRemovalCount,
             BytesRef mailboxTerm,
             IndexQuery query,
             boolean listsMessages) {}

@@ -259,6 +259,34 @@ class IndexStoreTest {
     }
 
     @Test
+    void returnsNoCachedHitsOfARemovedPartition() throws IOException {
+        try (DeferredStore store = openStore()) {
+            // Partition 1 keeps the shared segment from being dropped or merged.
+            int messageCount = SegmentAnswerCache.MIN_MESSAGE_COUNT;
+            for (int batchIndex = 0; batchIndex < 8; batchIndex++) {
+                int partitionId = Math.min(batchIndex, 1);
+                SequenceSet.Range range = new SequenceSet.Range(
+                        (long) batchIndex * messageCount + 1, (batchIndex + 1L) * messageCount + 1);
+                KeyedOutput output = SearchFixture.createOutput(1, "user" + partitionId, "\r\ninvoice".getBytes(UTF_8));
+                DeferredBatch batch = new IndexStage(directory, 0).startBatch(partitionId);
+                for (long sequence = range.start(); sequence < range.end(); sequence++) {
+                    batch.addOutput(
+                            new KeyedOutput(sequence, output.key(), output.value(), output.body()),
+                            Body.wrap(output.body().encoded()));
+                }
+                store.addResults(partitionId, range, batch.finishBatch());
+            }
+            store.commit();
+            assertThat(decodeSequences(findHits(store, 0).getMatches())).hasSize(SegmentAnswerCache.MIN_MESSAGE_COUNT);
+
+            store.removePartition(0);
+            addMessage(store, 0, 1);
+
+            assertThat(decodeSequences(findHits(store, 0).getMatches())).containsExactly(1);
+        }
+    }
+
+    @Test
     void removesOnePartitionAndSingleResults() throws IOException {
         try (DeferredStore store = openStore()) {
             addMessage(store, 0, 1);
