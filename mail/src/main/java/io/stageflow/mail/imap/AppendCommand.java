@@ -5,6 +5,8 @@ import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.MailboxClient;
@@ -23,8 +25,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.LongStream;
 
 /**
  * APPEND: streams the message to the message log, and adds it to the folder once it is durable on two machines (I4).
@@ -137,20 +139,29 @@ final class AppendCommand {
 
     /** Returns no code if another session has expunged the message. */
     private static String findResponseCode(MailboxClient client, int folderId, long firstUid, long appendId) {
-        for (long startUid = firstUid; ; startUid += MailboxStage.BATCH_SIZE) {
-            long endUid = startUid + MailboxStage.BATCH_SIZE;
-            MailboxReply reply = client.readMessages(
-                    folderId, LongStream.range(startUid, endUid).boxed().toList());
+        long endUid = firstUid + MailboxStage.BATCH_SIZE;
+        return readResponseCode(client, folderId, SequenceSets.createRange(firstUid, endUid), appendId)
+                // A replay may have skipped a million UIDs, so only those that exist are read.
+                .or(() -> readResponseCode(
+                        client,
+                        folderId,
+                        SequenceSets.computeDifference(client.readUids(folderId), SequenceSets.createRange(1, endUid)),
+                        appendId))
+                .orElse("");
+    }
+
+    private static Optional<String> readResponseCode(
+            MailboxClient client, int folderId, SequenceSet uids, long appendId) {
+        for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+            MailboxReply reply = client.readMessages(folderId, batches.next());
             for (StoredMessage message : reply.getMessagesList()) {
                 if (message.getAppendId() == appendId) {
-                    return "APPENDUID " + reply.getUidValidity() + " "
-                            + (message.getUid() - reply.getState().getUidBase());
+                    return Optional.of("APPENDUID " + reply.getUidValidity() + " "
+                            + (message.getUid() - reply.getState().getUidBase()));
                 }
             }
-            if (endUid > reply.getState().getLastUid()) {
-                return "";
-            }
         }
+        return Optional.empty();
     }
 
     /** A partition that has just recovered still counts as behind, until this node repeats its waiting deliveries. */

@@ -3,7 +3,6 @@ package io.stageflow.mail.imap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.imap.ImapFixture.Client;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** The cost of an APPEND does not depend on the UIDs that a replay skips. */
 class AppendAfterReplayTest {
     @Test
-    @ExpectedFailure(issue = "TH7", message = "queries of the first APPEND after a replay")
     void findsTheUidWithoutScanningTheGap(@TempDir Path directory) throws IOException {
         try (ImapFixture fixture = new ImapFixture(directory)) {
             fixture.deliverMessage("\ncontent");
