@@ -25,4 +25,5 @@ Hiding the copies until the commit would need a visibility rule in every query, 
 **Cost.** One more query per COPY. A failed COPY answers up to 40 s later, or not at all. A node whose clock is over 30 s ahead aborts other
 nodes' running COPY commands of several batches when it reads their target; their connections close.
 
-**Unchanged.** MOVE and RENAME of INBOX can still apply in part. Each message is then in exactly one folder.
+**Later.** [Readers make the copies permanent](bug-failed-copy-removes-seen-copies.md), which replaced the lease. MOVE and RENAME of INBOX
+[repeat their batches](bug-refused-move-applies-in-part.md).

@@ -12,11 +12,13 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * COPY and MOVE, in batches. A COPY that gets NO has left no copies (RFC 3501 6.4.7). If the session cannot make sure
- * of that, it ends without a tagged reply. Each message of a MOVE is in exactly one folder.
+ * COPY and MOVE, in batches. A COPY that gets NO has left no copies (RFC 3501 6.4.7), and a copy that a client may have
+ * seen stays. If the session cannot make sure of both, it ends without a tagged reply. Each message of a MOVE is in
+ * exactly one folder.
  */
 final class CopyCommand {
     private final SelectedFolder folder;
@@ -29,18 +31,12 @@ final class CopyCommand {
     private final SequenceSet sourceUids = new SequenceSet();
     private final SequenceSet newUids = new SequenceSet();
 
-    /** The copies that have no PendingCopy, because the partition had an earlier stage version. */
-    private final SequenceSet unrecordedUids = new SequenceSet();
-
     private long targetValidity;
     private long targetUidBase;
     private boolean isTargetRenumbered;
 
-    /** Whether the target has confirmed a PendingCopy of this command. */
-    private boolean hasRecord;
-
-    /** Whether the batch that completes the COPY was sent, and has no reply. */
-    private boolean mayBeComplete;
+    /** Whether a MOVE has repeated a batch, whose first attempt may have assigned unknown UIDs. */
+    private boolean hasUnknownUids;
 
     CopyCommand(SelectedFolder folder, String targetName) {
         this.folder = folder;
@@ -53,40 +49,49 @@ final class CopyCommand {
      * Returns the COPYUID code of the messages that are in the target so far, or nothing if they have no valid UIDs.
      */
     String formatResponseCode() {
-        return newUids.isEmpty() || isTargetRenumbered
+        return newUids.isEmpty() || isTargetRenumbered || hasUnknownUids
                 ? ""
                 : "COPYUID " + targetValidity + " " + ImapSyntax.formatSet(sourceUids) + " "
                         + ImapSyntax.formatSet(newUids);
     }
 
-    void moveMessages(SequenceSet uids) {
-        MailboxClient.splitBatches(uids)
-                .forEach(batch -> sendBatch(folder.createCommand(batch).setMoveToFolderId(targetId)));
+    /** A repeated batch moves nothing twice, so a MOVE of several batches waits for an unavailable partition. */
+    void moveMessages(SequenceSet uids) throws IOException {
+        boolean hasSeveralBatches = SequenceSets.countSequences(uids) > MailboxStage.BATCH_SIZE;
+        for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+            MailboxCommand.Builder command =
+                    folder.createCommand(batches.next()).setMoveToFolderId(targetId);
+            try {
+                sendBatch(command);
+            } catch (CompletionException failure) {
+                if (!hasSeveralBatches) {
+                    throw failure;
+                }
+                MailboxReply reply = MailboxRetries.retryWhileUnavailable(
+                        () -> sendBatch(command), "The MOVE may have moved some messages");
+                hasUnknownUids |= reply.getUidsCount() < command.getUidsCount();
+            }
+        }
     }
 
     void copyMessages(SequenceSet uids, UserDirectory.Account account, boolean requiresAllMessages) throws IOException {
-        try {
-            // This ends abandoned commands, and finds most outages while NO is still a certain answer.
-            client.readState(targetId);
-        } catch (MailboxException rejection) {
-            throw rejection.describeAsTarget();
+        // These checks find most failures, including outages, while NO is still a certain answer.
+        SequenceSet expungedUids = folder.readUnreportedExpunges();
+        if (requiresAllMessages
+                && !SequenceSets.computeIntersection(uids, expungedUids).isEmpty()) {
+            throw new MailboxException(MailboxReply.Status.MESSAGE_EXPUNGED);
         }
         FolderCommands.checkQuota(client, account, () -> sumSizes(uids));
         try {
             sendCopyBatches(uids, account.quotaBytes(), requiresAllMessages);
         } catch (RuntimeException failure) {
-            boolean hasSeveralBatches = SequenceSets.countSequences(uids) > MailboxStage.BATCH_SIZE;
-            boolean wasAborted = (hasSeveralBatches || !newUids.isEmpty())
-                    && MailboxRetries.retryWhileUnavailable(
-                            this::removeCopies, "The COPY failed, and its copies cannot be removed yet");
-            if (mayBeComplete && !wasAborted && !(failure instanceof MailboxException)) {
-                throw new IOException("[UNAVAILABLE] The COPY has either copied all messages or none", failure);
+            boolean mayHaveCopies = !newUids.isEmpty() || !(failure instanceof MailboxException);
+            if (mayHaveCopies && SequenceSets.countSequences(uids) > MailboxStage.BATCH_SIZE) {
+                mayHaveCopies = !MailboxRetries.retryWhileUnavailable(
+                        this::removeCopies, "The COPY failed, and its copies cannot be removed");
             }
-            boolean isRecordLost = failure instanceof MailboxException rejection
-                    ? rejection.getStatus() == MailboxReply.Status.COPY_ABORTED
-                    : hasRecord && !wasAborted;
-            if (isRecordLost) {
-                throw new IOException("[UNAVAILABLE] The COPY stalled, and has copied some messages", failure);
+            if (mayHaveCopies) {
+                throw new IOException("[UNAVAILABLE] The COPY was interrupted, and may have copied messages", failure);
             }
             throw failure;
         }
@@ -104,17 +109,11 @@ final class CopyCommand {
                 MailboxCommand.CopyBatch.newBuilder().setCopyId(copyId).setRequiresAllMessages(requiresAllMessages);
         for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
             List<Long> batch = batches.next();
-            mayBeComplete = !batches.hasNext();
             MailboxReply reply = sendBatch(folder.createCommand(batch)
                     .setCopyToFolderId(targetId)
                     .setQuotaBytes(quotaBytes)
-                    .setCopyBatch(conditions.setIsLast(mayBeComplete)));
-            mayBeComplete = false;
-            hasRecord = reply.getIsIncomplete();
-            conditions.setContinuesRecord(hasRecord);
-            if (!reply.getIsIncomplete()) {
-                reply.getNewUidsList().forEach(unrecordedUids::add);
-            }
+                    .setCopyBatch(conditions.setIsLast(!batches.hasNext())));
+            conditions.setContinuesRecord(true);
             if (requiresAllMessages && reply.getUidsCount() < batch.size()) {
                 throw new MailboxException(MailboxReply.Status.MESSAGE_EXPUNGED);
             }
@@ -134,15 +133,15 @@ final class CopyCommand {
         return reply;
     }
 
-    /** Returns whether the target had the record of this COPY, which proves that its last batch was not applied. */
+    /**
+     * Returns whether the target is known to have no copies. Without a record, they are permanent or were never made.
+     */
     private boolean removeCopies() {
         try {
-            new MailboxClient(client.keyedClient(), client.mailbox(), targetValidity)
-                    .expungeMessages(targetId, unrecordedUids, /* requiresDeletedFlag= */ false);
             return client.abortCopy(targetId, copyId, /* keepsCopies= */ false);
-        } catch (MailboxException _) {
-            // The target was deleted, its UIDs are no longer valid, or its stage version keeps no records.
-            return false;
+        } catch (MailboxException rejection) {
+            // The target was deleted, or its stage version keeps no records.
+            return rejection.getStatus() == MailboxReply.Status.NO_SUCH_FOLDER;
         }
     }
 }

@@ -1,15 +1,18 @@
 package io.stageflow.mail.imap;
 
+import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
 
 /** The commands on the folders of an account. */
@@ -61,20 +64,38 @@ record FolderCommands(
         client.executeCommand(MailboxCommand.newBuilder().setCreateFolder(FolderNames.validateName(name)));
     }
 
-    private void renameFolder(String name, String newName) {
+    private void renameFolder(String name, String newName) throws IOException {
         if (!name.equals(Folders.INBOX.getName())) {
             client.renameFolder(name, newName);
             return;
         }
         // RFC 3501 6.3.5: renaming INBOX moves its messages to a new folder.
-        createFolder(newName);
-        int targetId = client.findFolderId(newName, MailboxReply.Status.NO_SUCH_TARGET);
-        MailboxClient.splitBatches(client.readUids(Folders.INBOX.getFolderId()))
-                .forEach(batch -> client.executeCommand(MailboxCommand.newBuilder()
+        // The query finds most outages while NO is still a certain answer.
+        if (client.findFolder(newName).isPresent()) {
+            throw new MailboxException(MailboxReply.Status.FOLDER_EXISTS);
+        }
+        String failureText = "The RENAME was interrupted, and may have moved messages";
+        try {
+            createFolder(newName);
+        } catch (CompletionException failure) {
+            throw new IOException("[UNAVAILABLE] The RENAME was interrupted, and may have created the folder", failure);
+        }
+        try {
+            int targetId = MailboxRetries.retryWhileUnavailable(
+                    () -> client.findFolderId(newName, MailboxReply.Status.NO_SUCH_TARGET), failureText);
+            SequenceSet uids = MailboxRetries.retryWhileUnavailable(
+                    () -> client.readUids(Folders.INBOX.getFolderId()), failureText);
+            for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+                MailboxCommand.Builder command = MailboxCommand.newBuilder()
                         .setFolderId(Folders.INBOX.getFolderId())
-                        .addAllUids(batch)
+                        .addAllUids(batches.next())
                         .setRequiredTargetName(newName)
-                        .setMoveToFolderId(targetId)));
+                        .setMoveToFolderId(targetId);
+                MailboxRetries.retryWhileUnavailable(() -> client.executeCommand(command), failureText);
+            }
+        } catch (MailboxException rejection) {
+            throw new IOException(failureText, rejection);
+        }
     }
 
     private void writeStatus(String name, List<String> items) throws IOException {

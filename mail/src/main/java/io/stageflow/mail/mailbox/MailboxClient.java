@@ -12,7 +12,6 @@ import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
-import io.stageflow.mail.proto.PendingCopy;
 import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.UidRanges;
@@ -70,16 +69,16 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
     }
 
     /**
-     * The first query of an unused INBOX or Junk assigns its UIDVALIDITY. Any query aborts an abandoned COPY, and
-     * renumbers a folder whose UIDs are exhausted.
+     * The first query of an unused INBOX or Junk assigns its UIDVALIDITY. Any query renumbers a folder whose UIDs are
+     * exhausted. No reply has a copy that a failing COPY could still remove.
      */
     public MailboxReply runQuery(StateQuery.Builder query) {
         while (true) {
             MailboxReply reply = sendQuery(query);
-            Optional<PendingCopy> abandonedCopy = PendingCopies.findAbandonedCopy(
-                    reply.getState(), Instant.now().getEpochSecond());
-            if (abandonedCopy.isPresent()) {
-                abortCopy(query.getFolderId(), abandonedCopy.get().getCopyId(), /* keepsCopies= */ true);
+            if (reply.getState().getPendingCopiesCount() > 0) {
+                reply.getState()
+                        .getPendingCopiesList()
+                        .forEach(copy -> abortCopy(query.getFolderId(), copy.getCopyId(), /* keepsCopies= */ true));
             } else if (reply.getLacksUidValidity()) {
                 // This command changes nothing else.
                 executeCommand(MailboxCommand.newBuilder()
@@ -92,21 +91,24 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
         }
     }
 
-    /** Ends an unfinished COPY into the folder. Returns false if the folder has no record of it. */
+    /**
+     * Deletes the folder's record of an unfinished COPY. It removes the copies too, except with {@code keepsCopies} if
+     * their removal has not begun. Returns false if there was no record whose copies to remove.
+     */
     public boolean abortCopy(int folderId, long copyId, boolean keepsCopies) {
         MailboxCommand.Builder command = MailboxCommand.newBuilder().setFolderId(folderId);
         command.getAbortCopyBuilder().setCopyId(copyId).setKeepsCopies(keepsCopies);
+        boolean hasRemovalBegun = false;
         try {
-            MailboxReply reply;
-            do {
-                reply = executeCommand(command);
-            } while (reply.getIsIncomplete());
+            while (executeCommand(command).getIsIncomplete()) {
+                hasRemovalBegun = true;
+            }
             return true;
         } catch (MailboxException rejection) {
             if (rejection.getStatus() != MailboxReply.Status.NO_SUCH_COPY) {
                 throw rejection;
             }
-            return false;
+            return hasRemovalBegun;
         }
     }
 

@@ -45,8 +45,10 @@ final class MailboxUsage {
         long reservedBytes = readReservations(state, command).stream()
                 .mapToLong(Reservation::getSizeBytes)
                 .sum();
-        if (sumFolders(state).getSizeBytes() + reservedBytes + additionalBytes > command.getQuotaBytes()) {
-            throw new MailboxException(MailboxReply.Status.OVER_QUOTA);
+        long freeBytes = command.getQuotaBytes() - sumFolders(state).getSizeBytes();
+        if (additionalBytes + reservedBytes > freeBytes) {
+            throw new MailboxException(
+                    additionalBytes > freeBytes ? MailboxReply.Status.OVER_QUOTA : MailboxReply.Status.QUOTA_RESERVED);
         }
     }
 

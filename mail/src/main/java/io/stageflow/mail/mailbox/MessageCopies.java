@@ -37,9 +37,7 @@ record MessageCopies(KeyedState state) {
         messages.forEach(message -> reply.addUids(message.getUid()));
         copies.forEach(copy -> reply.addNewUids(target.addMessage(copy)));
         if (isCopyBatch) {
-            new PendingCopies(target.folder)
-                    .recordBatch(command.getCopyBatch(), reply.getNewUidsList(), command.getEpochSeconds());
-            reply.setIsIncomplete(!command.getCopyBatch().getIsLast());
+            new PendingCopies(target.folder).recordBatch(command.getCopyBatch(), reply.getNewUidsList());
         }
         if (targetId != source.folderId) {
             target.saveFolder();
@@ -48,7 +46,9 @@ record MessageCopies(KeyedState state) {
     }
 
     private void checkCopyBatch(FolderWriter target, List<StoredMessage> messages, MailboxCommand command) {
-        new PendingCopies(target.folder).requireNotAborted(command.getCopyBatch());
+        if (new PendingCopies(target.folder).isAborted(command.getCopyBatch().getCopyId())) {
+            throw new MailboxException(MailboxReply.Status.COPY_ABORTED);
+        }
         if (command.getCopyBatch().getRequiresAllMessages() && messages.size() < command.getUidsCount()) {
             throw new MailboxException(MailboxReply.Status.MESSAGE_EXPUNGED);
         }
@@ -62,8 +62,11 @@ record MessageCopies(KeyedState state) {
         if (!CommandConditions.isInEffect(state)) {
             throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
         }
-        List<Long> batch = new PendingCopies(target.folder).takeAbortedBatch(abort.getCopyId(), reply);
-        if (!abort.getKeepsCopies()) {
+        PendingCopies pendingCopies = new PendingCopies(target.folder);
+        if (abort.getKeepsCopies() && !pendingCopies.isAborted(abort.getCopyId())) {
+            pendingCopies.removeCopy(abort.getCopyId());
+        } else {
+            List<Long> batch = pendingCopies.takeAbortedBatch(abort.getCopyId(), reply);
             target.messageTable.readBatch(batch).forEach(message -> expungeMessage(target, message));
         }
     }

@@ -9,35 +9,22 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The copies that unfinished COPY commands have added to {@code folder}. The last batch of a COPY removes its record.
- * Until then any client can abort it, also without the replies to its batches.
+ * The copies that unfinished COPY commands have added to {@code folder}, and that no client has seen. Only those may be
+ * removed. The last batch of a COPY deletes its record, and so does any reader of the folder.
  */
 record PendingCopies(FolderState.Builder folder) {
-    /** A COPY without a batch for this long has lost its session. It exceeds a request's timeout. */
-    private static final long LEASE_SECONDS = 30;
-
-    static Optional<PendingCopy> findAbandonedCopy(FolderState folder, long epochSeconds) {
-        return folder.getPendingCopiesList().stream()
-                .filter(copy -> epochSeconds - copy.getEpochSeconds() > LEASE_SECONDS)
-                .findFirst();
+    boolean isAborted(long copyId) {
+        return findCopy(copyId).map(PendingCopy::getIsAborted).orElse(false);
     }
 
-    void requireNotAborted(MailboxCommand.CopyBatch batch) {
-        if (batch.getContinuesRecord()
-                && findCopy(batch.getCopyId()).map(PendingCopy::getIsAborted).orElse(true)) {
-            throw new MailboxException(MailboxReply.Status.COPY_ABORTED);
-        }
-    }
-
-    void recordBatch(MailboxCommand.CopyBatch batch, List<Long> newUids, long epochSeconds) {
-        PendingCopy copy = removeCopy(batch.getCopyId()).orElse(PendingCopy.getDefaultInstance());
-        if (!batch.getIsLast()) {
-            SequenceSet uids = SequenceSet.fromDeltas(copy.getUidsList());
+    void recordBatch(MailboxCommand.CopyBatch batch, List<Long> newUids) {
+        Optional<PendingCopy> copy = removeCopy(batch.getCopyId());
+        if (!batch.getIsLast() && (copy.isPresent() || !batch.getContinuesRecord())) {
+            SequenceSet uids = SequenceSet.fromDeltas(
+                    copy.orElse(PendingCopy.getDefaultInstance()).getUidsList());
             newUids.forEach(uids::add);
-            folder.addPendingCopies(PendingCopy.newBuilder()
-                    .setCopyId(batch.getCopyId())
-                    .setEpochSeconds(epochSeconds)
-                    .addAllUids(uids.toDeltas()));
+            folder.addPendingCopies(
+                    PendingCopy.newBuilder().setCopyId(batch.getCopyId()).addAllUids(uids.toDeltas()));
         }
     }
 
@@ -63,7 +50,7 @@ record PendingCopies(FolderState.Builder folder) {
                 .findFirst();
     }
 
-    private Optional<PendingCopy> removeCopy(long copyId) {
+    Optional<PendingCopy> removeCopy(long copyId) {
         Optional<PendingCopy> copy = findCopy(copyId);
         copy.ifPresent(found ->
                 folder.removePendingCopies(folder.getPendingCopiesList().indexOf(found)));

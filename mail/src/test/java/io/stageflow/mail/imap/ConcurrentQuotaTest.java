@@ -58,9 +58,10 @@ class ConcurrentQuotaTest {
         source.holdCommits();
         otherClient.sendLine("tag " + APPEND);
         await().until(() -> source.getHeldCommitCount() > 0);
-        assertThat(client.tryCommand("COPY 1 Junk")).contains("tag NO [OVERQUOTA]");
+        assertThat(client.tryCommand("COPY 1 Junk")).contains("tag NO [UNAVAILABLE]");
         source.releaseCommits();
         assertThat(otherClient.readUntil("tag ")).contains("tag OK");
+        assertThat(client.tryCommand("COPY 1 Junk")).contains("tag NO [OVERQUOTA]");
     }
 
     @ParameterizedTest

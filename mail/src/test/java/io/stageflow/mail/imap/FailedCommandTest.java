@@ -54,8 +54,56 @@ class FailedCommandTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
-    void copyRemovesItsCopiesOnceThePartitionIsAvailable(int stageVersion) throws IOException {
+    void copyKeepsCopiesThatAClientHasSeenAndGetsNoRefusal(int stageVersion) throws IOException {
         fixture.runtime.getKeyedClient().setStageVersion(stageVersion);
+        fixture.requests.interceptBatch(2, sendRequest -> {
+            assertJunkCount(512);
+            otherClient.runCommand("STORE 1:* +FLAGS.SILENT (\\Deleted)");
+            otherClient.runCommand("EXPUNGE");
+            return sendRequest.get();
+        });
+
+        client.sendLine("tag COPY 1:* Junk\nnext LOGOUT");
+
+        assertThat(client.readUntil("* BYE")).doesNotContain("tag ");
+        assertJunkCount(512);
+        assertThat(fixture.runtime.getKeyedClient().listReleases()).isEmpty();
+    }
+
+    @Test
+    void readerSeesNoCopiesOnceTheirRemovalHasBegun() throws IOException {
+        AtomicReference<String> status = new AtomicReference<>();
+        fixture.requests.interceptBatch(3, _ -> ImapFixture.createUnavailableReply());
+        fixture.requests.interceptCommand(MailboxCommand::hasAbortCopy, sendRequest -> {
+            CompletableFuture<byte[]> reply = sendRequest.get();
+            status.set(otherClient.runCommand("STATUS Junk (MESSAGES)"));
+            return reply;
+        });
+
+        assertThat(client.tryCommand("COPY 1:* Junk")).contains("tag NO [UNAVAILABLE]");
+        assertThat(status.get()).contains("(MESSAGES 0)");
+    }
+
+    @Test
+    void readerKeepsNoPartOfACopyThatGetsARefusal() throws IOException {
+        AtomicReference<MailboxCommand> abort = new AtomicReference<>();
+        fixture.requests.interceptBatch(3, _ -> ImapFixture.createUnavailableReply());
+        fixture.requests.interceptCommand(
+                command -> command.hasAbortCopy() && abort.compareAndSet(null, command), sendRequest -> {
+                    MailboxCommand.Builder readerCommand = abort.get().toBuilder();
+                    readerCommand.getAbortCopyBuilder().setKeepsCopies(true);
+                    fixture.executeAtOffset(0, readerCommand);
+                    return sendRequest.get();
+                });
+
+        client.sendLine("tag COPY 1:* Junk\nnext LOGOUT");
+
+        assertThat(client.readUntil("* BYE")).doesNotContain("tag ");
+        assertJunkCount(768);
+    }
+
+    @Test
+    void copyRemovesItsCopiesOnceThePartitionIsAvailable() throws IOException {
         fixture.requests.interceptBatch(2, _ -> {
             fixture.requests.interceptCommand(_ -> true, _ -> ImapFixture.createUnavailableReply());
             return ImapFixture.createUnavailableReply();
@@ -93,8 +141,8 @@ class FailedCommandTest {
         CompletableFuture<Void> resumption = pauseCopyOfAnEarlierMinute();
         assertJunkCount(256);
         resumption.complete(null);
-        assertThat(client.readUntil("* BYE")).doesNotContain("tag ");
-        assertJunkCount(256);
+        assertThat(client.readUntil("tag ")).containsPattern("tag OK \\[COPYUID \\d+ 1:1024 1:1024]");
+        assertJunkCount(1024);
     }
 
     @Test
@@ -116,10 +164,29 @@ class FailedCommandTest {
 
     @Test
     void moveNamesTheMessagesThatItMoved() throws IOException {
-        fixture.requests.interceptBatch(1, _ -> ImapFixture.createUnavailableReply());
-        assertThat(client.tryCommand("MOVE 1:* Junk"))
+        client.runCommand("CREATE Other");
+        fixture.requests.interceptBatch(1, runBefore(() -> otherClient.runCommand("RENAME Other Renamed")));
+
+        assertThat(client.tryCommand("MOVE 1:* Other"))
                 .containsPattern("\\* OK \\[COPYUID \\d+ 1:256 1:256]")
-                .contains("tag NO [UNAVAILABLE]");
+                .contains("tag NO [TRYCREATE]");
+    }
+
+    @Test
+    void moveCompletesWithoutUidsAfterALostReply() throws IOException {
+        fixture.requests.interceptBatch(1, LOSE_REPLY);
+
+        assertThat(client.tryCommand("MOVE 1:* Junk")).contains("tag OK").doesNotContain("COPYUID");
+        assertJunkCount(1024);
+    }
+
+    @Test
+    void renameOfInboxGetsNoRefusalAfterItHasMovedMessages() throws IOException {
+        fixture.requests.interceptBatch(1, runBefore(() -> otherClient.runCommand("RENAME Other Renamed")));
+
+        client.sendLine("tag RENAME INBOX Other\nnext LOGOUT");
+
+        assertThat(client.readUntil("* BYE")).doesNotContain("tag ");
     }
 
     @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.mailbox.MailboxStage;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,7 +16,6 @@ class PartialMoveTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"MOVE 1:* Junk", "RENAME INBOX Archive"})
-    @ExpectedFailure(issue = "KB46", message = "messages in INBOX after a failed batch")
     void movesAllMessagesOrNone(String command, @TempDir Path directory) throws IOException {
         try (ImapFixture fixture = new ImapFixture(directory)) {
             fixture.deliverMessage("\ncontent");
