@@ -54,6 +54,18 @@ public final class Resequencer {
             log.markApplied(request.messageId, body, route.mayBeDuplicate());
             markApplied(request);
         });
+        releaseLeadingRequests();
+    }
+
+    /** Ends a request that a takeover has finished, and that this resequencer has not released. */
+    public void skipRequest(Request request) {
+        heldRequests.remove(request);
+        request.onApplied();
+        request.onFinished();
+        releaseLeadingRequests();
+    }
+
+    private void releaseLeadingRequests() {
         for (Request first = heldRequests.peek();
                 first != null && first.delivery != null;
                 first = heldRequests.peek()) {

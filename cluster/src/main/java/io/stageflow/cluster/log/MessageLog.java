@@ -64,6 +64,9 @@ public interface MessageLog extends BodyReader {
     /** Whether this node knows that the record is finished, through its own work or through a takeover. */
     boolean isFinished(MessageId messageId);
 
+    /** Unlike {@link #isFinished}, false for a record without which its stream was closed. */
+    boolean isCheckpointed(MessageId messageId);
+
     /**
      * Reports that all partitions have applied this node's delivery of a record with the reference {@code delivered}.
      * Unless it {@code mayBeDuplicate}, nothing can come to refer to the record's other copies, and the log discards

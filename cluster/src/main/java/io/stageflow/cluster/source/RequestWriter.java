@@ -190,6 +190,7 @@ final class RequestWriter {
                             : CompletableFuture.<BodyReference>failedFuture(
                                     new UnavailableException("an earlier request of the session has failed")))
                     .thenCompose(Function.identity());
+            CompletableFuture<?> previousAcknowledgment = lastAcknowledgment;
             lastAcknowledgment = commit.acknowledgment();
             Futures.handleResult(
                     environment,
@@ -211,12 +212,34 @@ final class RequestWriter {
                                         .complete(append.messageId().toString()));
                     },
                     failure -> {
-                        request.abandon();
-                        if (failure instanceof RequestNotStoredException) {
+                        boolean isStored = !(failure instanceof RequestNotStoredException);
+                        if (!isStored) {
                             log.discardChunks(content.chunks());
                         }
-                        commit.acknowledgment().completeExceptionally(failure);
+                        boolean canAcknowledge = isStored && !previousAcknowledgment.isCompletedExceptionally();
+                        awaitTakeover(commit, request, failure, canAcknowledge ? MAX_STREAM_POLL_COUNT : 0);
                     });
+        }
+
+        /**
+         * Acknowledges a request whose append was fenced if a takeover finishes it, since its client would repeat it.
+         */
+        private void awaitTakeover(Commit commit, OwnRequest request, Throwable failure, int remainingPollCount) {
+            if (remainingPollCount == 0) {
+                request.abandon();
+                commit.acknowledgment().completeExceptionally(failure);
+            } else if (log.isCheckpointed(request.messageId)) {
+                request.markAcknowledged();
+                request.markProcessed();
+                commit.acknowledgment().complete(request.messageId.toString());
+                resequencer.skipRequest(request);
+            } else {
+                environment
+                        .getEventLoop()
+                        .schedule(
+                                STREAM_POLL_INTERVAL.toNanos(),
+                                () -> awaitTakeover(commit, request, failure, remainingPollCount - 1));
+            }
         }
     }
 

@@ -10,6 +10,7 @@ import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.simulation.SimulatedMachine;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -98,6 +99,42 @@ class StreamChangeTest {
         cluster.startCall(0, node -> node.getLog().getRecovery().fenceAndScanStream(streamId));
 
         assertThat(awaitFailure(cluster, commit)).get().isExactlyInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void requestThatSealingDeliversIsAcknowledged() {
+        StageCluster cluster = new StageCluster(3);
+        SourceSession<Integer> session = cluster.openSession(0);
+        List.of(1, 2).forEach(nodeId -> cluster.machines.getMachine(nodeId).setDiskStalled(true));
+        CompletableFuture<String> commit = cluster.startUpload(session).commit(List.of("key"), 1);
+        cluster.simulation.advanceTime(Duration.ofMillis(10));
+        StreamId streamId = getStream(cluster, 0);
+        cluster.startCall(0, node -> node.getLog().getRecovery().fenceAndScanStream(streamId));
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+        List.of(1, 2).forEach(nodeId -> cluster.machines.getMachine(nodeId).setDiskStalled(false));
+
+        assertThat(awaitFailure(cluster, commit)).isEmpty();
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+        cluster.sendRequest(session, 2);
+        cluster.awaitItemCount(2);
+        assertThat(cluster.appliedItems).containsExactly(1, 2);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB9", message = "outcome of a request whose stream was closed without it")
+    void requestThatSealingMissesIsAnswered() {
+        StageCluster cluster = new StageCluster(3);
+        Upload<Integer> upload = cluster.startUpload(cluster.openSession(0));
+        StreamId streamId = getStream(cluster, 0);
+        cluster.machines.getNetwork().setNodeIsolated(0, true);
+        CompletableFuture<String> commit = upload.commit(List.of("key"), 1);
+        cluster.startCall(1, node -> node.getLog().getRecovery().fenceAndScanStream(streamId));
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+        cluster.machines.getNetwork().clearFaults();
+
+        assertThat(awaitFailure(cluster, commit).filter(failure -> !(failure instanceof RequestNotStoredException)))
+                .as("outcome of a request whose stream was closed without it")
+                .isEmpty();
     }
 
     @Test

@@ -234,8 +234,8 @@ public final class StreamScanner implements StreamRecovery {
                     if (durablePredecessors.get(index)) {
                         stream.durableSequences.add(sequence - distance);
                     }
-                    if (Releases.isDead(batch, index)) {
-                        stream.checkpoint.add(sequence); // Only a finished record dies.
+                    if (Releases.isDead(batch, index) && !stream.isClosed) {
+                        stream.checkpoint.add(sequence); // Until its stream is closed, only a finished record dies.
                     }
                     if (distance >= 0
                             && !stream.corruptLocations.contains(location)

@@ -254,8 +254,12 @@ public final class ReplicatedLog implements MessageLog {
 
     @Override
     public boolean isFinished(MessageId messageId) {
-        KnownStream stream = context.streams().getStream(messageId.streamId());
-        return stream.isClosed || stream.checkpoint.contains(messageId.sequence());
+        return context.streams().getStream(messageId.streamId()).isClosed || isCheckpointed(messageId);
+    }
+
+    @Override
+    public boolean isCheckpointed(MessageId messageId) {
+        return context.streams().getStream(messageId.streamId()).checkpoint.contains(messageId.sequence());
     }
 
     @Override

@@ -1,0 +1,21 @@
+# A body that sealing delivered got no reply (KB9)
+
+**Found by** the history check, rule `missing_reply`. [An earlier fix](bug-unstored-body-gets-no-reply.md) covered bodies on no disk.
+
+**Symptom.** A stream was fenced while a body was being stored. The connection closed without a reply, the sealing node delivered the
+message, and the sender's retry delivered it again.
+
+**Cause.** The writer gave up at the fence, although it learns the stream's checkpoint afterwards.
+
+**Fix.** It waits up to 5 s, and acknowledges the request once the checkpoint covers it. The record then has two copies and is applied.
+A scan no longer adds the dead records of a closed stream to the checkpoint, since the sweep also releases records that were never delivered.
+
+**Still open.** A record that the checkpoint does not cover in that time gets no reply. Usually the stream was closed without it, and the retry is the only delivery.
+
+- 451 would be wrong (I3). The record is on a disk, where a slower takeover or a replay can find and deliver it.
+- The writer could copy and deliver the record itself. But in a closed stream every record counts as finished, and the sweep may release it, so a 250
+  could follow a delivery that the partition ignored. That trades a missing reply for a lost message, and was not built.
+
+**Tests.** `StreamChangeTest.requestThatSealingDeliversIsAcknowledged`; `.requestThatSealingMissesIsAnswered` is an expected failure.
+
+**Cost.** Such a connection closes up to 5 s later.
