@@ -108,6 +108,10 @@ public final class SimulatedDisk implements Disk {
         directoryChanges.removeIf(isCovered);
     }
 
+    /** Injected damage also changes the cached pages. */
+    @Override
+    public void evictCachedPages(String directory) {}
+
     @Override
     public long getFreeBytes() {
         return Math.max(0, capacityBytes - getUsedBytes());

@@ -69,6 +69,7 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     private boolean hasFailed;
 
     private boolean isStalled;
+    private boolean hasUnreadableBlock;
     private int readFailureInterval;
     private long readCount;
 
@@ -132,6 +133,18 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     /** The entries are in no file. */
     @Override
     public void verifyFileSizes() {}
+
+    @Override
+    public void verifyChecksums() {
+        if (hasUnreadableBlock) {
+            throw new ReadException();
+        }
+    }
+
+    /** Only {@link #verifyChecksums} reaches that block. */
+    public void setUnreadableBlock(boolean hasUnreadableBlock) {
+        this.hasUnreadableBlock = hasUnreadableBlock;
+    }
 
     /** Acts as an I/O error in a background flush or compaction. */
     public void failInBackground() {

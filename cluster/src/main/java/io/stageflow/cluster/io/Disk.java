@@ -25,6 +25,9 @@ public interface Disk {
 
     void syncDirectory(String directory) throws IOException;
 
+    /** Makes the next read of the synced content of the files in {@code directory} reach the device. */
+    void evictCachedPages(String directory) throws IOException;
+
     long getFreeBytes() throws IOException;
 
     long getReservedBytes() throws IOException;

@@ -90,6 +90,11 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public void evictCachedPages(String directory) throws IOException {
+        PageCache.evictFiles(root.resolve(directory));
+    }
+
+    @Override
     public long getFreeBytes() {
         return root.toFile().getUsableSpace();
     }

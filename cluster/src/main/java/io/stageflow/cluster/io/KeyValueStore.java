@@ -36,6 +36,9 @@ public interface KeyValueStore extends KeyValueReader {
     /** Throws {@link RestartRequiredException} if a file is missing or truncated. Reads no content. Blocks. */
     void verifyFileSizes();
 
+    /** Reads all files from the device, and throws if one is damaged or unreadable. Blocks. */
+    void verifyChecksums();
+
     /** Applies {@code batch} atomically. Fails instead of waiting for the end of a stall. */
     void write(List<Mutation> batch);
 

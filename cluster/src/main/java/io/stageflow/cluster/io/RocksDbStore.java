@@ -2,6 +2,7 @@ package io.stageflow.cluster.io;
 
 import io.stageflow.cluster.io.KeyValueStore.Mutation;
 import io.stageflow.cluster.io.KeyValueStore.WriteStatus;
+import io.stageflow.cluster.io.StoreDirectory.Marker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -50,7 +51,6 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private static final long MAX_VERIFIED_SIZE_BYTES = 1L << 30;
 
     private static final int MAX_LEVEL_0_FILE_COUNT = 36;
-    private static final String DAMAGED_INFIX = ".damaged-";
     private static final int BLOOM_BITS_PER_KEY = 10;
 
     /**
@@ -68,8 +68,6 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     /** Compactions take about 6% of a node's CPU, and more as its store grows. */
     private static final int COMPACTION_THREAD_COUNT = Math.ceilDiv(CORE_COUNT, 4);
 
-    private static final String DAMAGE_MARKER = "DAMAGED";
-
     /** The version of the keys and values of all tables. */
     private static final byte[] FORMAT_VERSION = {1};
 
@@ -77,6 +75,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksDbStore.class);
 
     private final Path directory;
+    private final StoreDirectory storeDirectory;
     private final LRUCache blockCache;
     private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
     private final WriteOptions writeOptions =
@@ -85,10 +84,12 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     final RocksDB database;
     private final View currentView;
     private final AtomicBoolean isFailureLogged = new AtomicBoolean();
-    private volatile boolean isDamaged;
+    private volatile boolean requiresRestart;
 
-    private RocksDbStore(Path directory, long memoryBytes, Duration erasurePeriod) throws RocksDBException {
+    private RocksDbStore(Path directory, long memoryBytes, Duration erasurePeriod)
+            throws RocksDBException, IOException {
         this.directory = directory;
+        storeDirectory = new StoreDirectory(directory);
         long memtableSizeBytes = Math.min(MAX_MEMTABLE_SIZE_BYTES, memoryBytes / 5);
         long fileSizeBytes = Math.min(MAX_FILE_SIZE_BYTES, memtableSizeBytes);
         blockCache = new LRUCache(memoryBytes - MEMTABLE_COUNT * memtableSizeBytes, CACHE_SHARD_BITS, false, 0.5);
@@ -132,11 +133,13 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         currentView = new View(null);
         try {
             checkLiveFiles();
-            if (database.getLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_SIZE_BYTES) {
+            if (database.getLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_SIZE_BYTES
+                    || storeDirectory.hasMarker(Marker.READ_FAILED)) {
                 database.verifyChecksum();
+                storeDirectory.deleteMarker(Marker.READ_FAILED);
             }
             checkFormatVersion();
-        } catch (RocksDBException exception) {
+        } catch (RocksDBException | IOException exception) {
             close();
             throw exception;
         }
@@ -155,17 +158,19 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     public static RocksDbStore open(Path directory, long memoryBytes, Duration erasurePeriod) throws IOException {
         loadNativeLibrary();
         startCompactionThreads();
-        if (Files.exists(directory.resolve(DAMAGE_MARKER))) {
-            Path damagedDirectory = Path.of(directory + DAMAGED_INFIX + System.currentTimeMillis());
+        StoreDirectory storeDirectory = new StoreDirectory(directory);
+        if (storeDirectory.hasMarker(Marker.DAMAGED)) {
+            Path damagedDirectory = storeDirectory.moveDamagedStore();
             LOGGER.error("The store is damaged. It remains in {} until this node has caught up", damagedDirectory);
-            Files.move(directory, damagedDirectory);
         }
         Files.createDirectories(directory);
         try {
             return new RocksDbStore(directory, memoryBytes, erasurePeriod);
         } catch (RocksDBException exception) {
-            if (isDamage(exception) && Files.exists(directory.resolve("CURRENT"))) {
-                Files.writeString(directory.resolve(DAMAGE_MARKER), exception.toString());
+            if ((isDamage(exception) || isReadError(exception)) && Files.exists(directory.resolve("CURRENT"))) {
+                // A read error is damage if it recurs although the disk syncs the markers.
+                boolean isPermanent = isDamage(exception) || storeDirectory.hasMarker(Marker.READ_FAILED);
+                storeDirectory.writeMarker(isPermanent ? Marker.DAMAGED : Marker.READ_FAILED, exception);
                 return open(directory, memoryBytes, erasurePeriod);
             }
             throw new IOException(
@@ -175,18 +180,14 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
     /** Returns the damaged stores that {@link #open} has renamed. */
     public static List<Path> listDamagedStores(Path directory) throws IOException {
-        try (Stream<Path> siblings = Files.list(directory.toAbsolutePath().resolveSibling(""))) {
-            return siblings.filter(path ->
-                            String.valueOf(path.getFileName()).startsWith(directory.getFileName() + DAMAGED_INFIX))
-                    .toList();
-        }
+        return new StoreDirectory(directory).listDamagedStores();
     }
 
     @Override
     public WriteStatus probeWrite() {
         try (WriteBatch emptyBatch = new WriteBatch()) {
             database.write(writeOptions, emptyBatch);
-            return isDamaged ? WriteStatus.FAILED : WriteStatus.WRITABLE;
+            return requiresRestart ? WriteStatus.FAILED : WriteStatus.WRITABLE;
         } catch (RocksDBException exception) {
             Status status = exception.getStatus();
             if (status.getCode() == Status.Code.Incomplete) {
@@ -209,6 +210,19 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
             checkLiveFiles();
         } catch (RocksDBException exception) {
             throw convertFailure(exception);
+        }
+    }
+
+    @Override
+    public void verifyChecksums() {
+        try {
+            PageCache.evictFiles(directory);
+            database.verifyChecksum();
+            verifyManifest();
+        } catch (RocksDBException exception) {
+            throw convertFailure(exception);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 
@@ -277,6 +291,16 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         blockCache.close();
     }
 
+    /** Only a start reads the manifest otherwise. */
+    private void verifyManifest() throws RocksDBException {
+        database.disableFileDeletions();
+        try {
+            RocksDB.openReadOnly(options, directory.toString()).close();
+        } finally {
+            database.enableFileDeletions();
+        }
+    }
+
     private void checkLiveFiles() throws RocksDBException {
         database.disableFileDeletions();
         try {
@@ -339,15 +363,25 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                         || String.valueOf(exception.getMessage()).contains("No such file"));
     }
 
-    /** Damage is permanent, so it is no operating error: the node restarts, and the start replaces the store. */
+    private static boolean isReadError(RocksDBException exception) {
+        String message = String.valueOf(exception.getMessage());
+        return message.contains("While pread") || message.contains("While reading file");
+    }
+
+    /**
+     * Damage is permanent, so it is no operating error: the node restarts, and the start replaces the store. After a
+     * read error the store counts as failed, and the start finds out whether the error is permanent.
+     */
     private RuntimeException convertFailure(RocksDBException exception) {
-        if (isDamage(exception)) {
-            isDamaged = true;
+        if (isDamage(exception) || isReadError(exception)) {
             try {
-                Files.writeString(directory.resolve(DAMAGE_MARKER), exception.toString());
+                storeDirectory.writeMarker(isDamage(exception) ? Marker.DAMAGED : Marker.READ_FAILED, exception);
             } catch (IOException markerFailure) {
                 exception.addSuppressed(markerFailure);
             }
+            requiresRestart = true;
+        }
+        if (isDamage(exception)) {
             return new RestartRequiredException(
                     "The store in directory=" + directory + " is damaged; a restart rebuilds it", exception);
         }

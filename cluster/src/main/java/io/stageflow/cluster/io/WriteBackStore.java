@@ -242,6 +242,11 @@ public final class WriteBackStore implements KeyValueStore {
     }
 
     @Override
+    public void verifyChecksums() {
+        target.verifyChecksums();
+    }
+
+    @Override
     public void flush() {
         writeBack();
         target.flush();

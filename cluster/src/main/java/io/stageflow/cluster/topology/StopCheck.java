@@ -1,5 +1,6 @@
 package io.stageflow.cluster.topology;
 
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.repair.PairVerifier;
 import io.stageflow.cluster.membership.ClusterMap;
@@ -54,7 +55,20 @@ public final class StopCheck {
         this.membership = membership;
         rpc.registerHandler(
                 VERIFY_STORAGE,
-                (_, request) -> storageVerifier.apply(request.message()).thenApply(Packet::of));
+                (_, request) -> storageVerifier
+                        .apply(request.message())
+                        .exceptionallyCompose(this::reportFailure)
+                        .thenApply(Packet::of));
+    }
+
+    private CompletableFuture<StorageReport> reportFailure(Throwable failure) {
+        Throwable cause = Futures.unwrapFailure(failure);
+        return Futures.isOperatingError(cause)
+                ? CompletableFuture.completedFuture(StorageReport.newBuilder()
+                        .setMapEpoch(membership.getMap().epoch())
+                        .setVerificationFailure(cause.toString())
+                        .build())
+                : CompletableFuture.failedFuture(failure);
     }
 
     /**
@@ -153,6 +167,9 @@ public final class StopCheck {
     private static String describeMember(@Nullable StorageReport report) {
         if (report == null) {
             return "does not answer";
+        }
+        if (report.hasVerificationFailure()) {
+            return "cannot verify its copies: " + report.getVerificationFailure();
         }
         return report.hasStoreProblem() ? "is out of service: " + report.getStoreProblem() : "is catching up";
     }

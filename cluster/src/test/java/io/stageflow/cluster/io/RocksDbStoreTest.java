@@ -171,6 +171,35 @@ class RocksDbStoreTest {
     }
 
     @Test
+    void replacesAStoreWithAnUnreadableFile() throws IOException {
+        Path storeDirectory = directory.resolve("state");
+        try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {
+            putKeys(store, 1, 2);
+            store.flush();
+        }
+        // A directory can be opened, and fails every read.
+        Path manifest = findFile(storeDirectory, "MANIFEST");
+        Files.delete(manifest);
+        Files.createDirectory(manifest);
+        assertOpensEmpty(storeDirectory);
+    }
+
+    @Test
+    void replacesADamagedStoreThatCannotBeRenamed() throws IOException {
+        // As for a mount point, the rename fails: the new name is too long.
+        Path storeDirectory = directory.resolve("s".repeat(250));
+        try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {
+            putKeys(store, 1, 2);
+            store.flush();
+        }
+        flipBit(storeDirectory, ".sst");
+        try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {
+            assertThat(listKeys(store)).isEmpty();
+        }
+        assertThat(RocksDbStore.listDamagedStores(storeDirectory).getFirst()).isDirectoryContaining("glob:**.sst");
+    }
+
+    @Test
     void failsOnDamageInAnOpenStoreAndThenStartsEmpty() throws IOException {
         Path storeDirectory = directory.resolve("state");
         try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {
@@ -200,6 +229,21 @@ class RocksDbStoreTest {
                     .isThrownBy(store::verifyFileSizes)
                     .isInstanceOf(RestartRequiredException.class);
             assertThat(store.probeWrite()).isEqualTo(WriteStatus.FAILED);
+        }
+        assertOpensEmpty(storeDirectory);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", "MANIFEST", "CURRENT"})
+    void verificationFindsDamageThatNoReadReaches(String fileNamePart) throws IOException {
+        Path storeDirectory = directory.resolve("state");
+        try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {
+            putKeys(store, 1, 2);
+            store.flush();
+            assertThat(listKeys(store)).containsExactly(1, 2);
+            store.verifyChecksums();
+            flipBit(storeDirectory, fileNamePart);
+            assertThatThrownBy(store::verifyChecksums).isInstanceOf(RestartRequiredException.class);
         }
         assertOpensEmpty(storeDirectory);
     }

@@ -4,13 +4,10 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.stageflow.cluster.io.Libc;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -34,22 +31,15 @@ final class ProcessRestart {
                 }
             }
             // The JVM's descriptors would otherwise survive, with their ports and file locks.
-            if ((int) findFunction("close_range", JAVA_INT, JAVA_INT, JAVA_INT)
+            if ((int) Libc.findFunction("close_range", JAVA_INT, JAVA_INT, JAVA_INT)
                             .invoke(FIRST_NONSTANDARD_DESCRIPTOR, Integer.MAX_VALUE, CLOSE_RANGE_CLOEXEC)
                     == 0) {
-                findFunction("execv", ADDRESS, ADDRESS)
+                Libc.findFunction("execv", ADDRESS, ADDRESS)
                         .invoke(arena.allocateFrom(System.getProperty("java.home") + "/bin/java"), arguments);
             }
         } catch (Throwable failure) {
             throw new IOException("cannot call close_range and execv", failure);
         }
         throw new IOException("close_range or execv failed");
-    }
-
-    @SuppressWarnings("restricted") // The launcher enables native access.
-    private static MethodHandle findFunction(String name, MemoryLayout... parameters) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
     }
 }

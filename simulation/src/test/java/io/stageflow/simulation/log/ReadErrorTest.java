@@ -2,6 +2,7 @@ package io.stageflow.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.cluster.log.RecordLostException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.simulation.SimulatedDisk;
 import io.stageflow.simulation.SimulatedMachine;
@@ -67,6 +68,20 @@ class ReadErrorTest {
                         ? "read"
                         : UnavailableException.isPermanentLoss(failure) ? "lost" : "unavailable"));
         assertThat(outcome).isEqualTo("unavailable");
+    }
+
+    @Test
+    void badSectorInTheOnlyCopyCostsOnlyItsRecord() {
+        List<Element> elements = storeBodies();
+        disk.makeSectorUnreadable(SEGMENT_PATH, 10_000);
+        cluster.machines.getMachine(2).wipeStorage();
+        cluster.machines.getMachine(2).start();
+        cluster.awaitReady();
+
+        assertThat(cluster.findFailure(node -> LogCluster.readBody(node, elements.getFirst())))
+                .containsInstanceOf(RecordLostException.class);
+        machine.cutPower();
+        cluster.assertReadable(elements.subList(1, BODY_COUNT));
     }
 
     private List<Element> storeBodies() {

@@ -6,6 +6,7 @@ import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.topology.StopCheck;
 import io.stageflow.simulation.SimulatedDisk;
+import io.stageflow.simulation.SimulatedKeyValueStore;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
 import java.io.IOException;
@@ -94,6 +95,19 @@ class StopCheckTest {
         cluster.machines.getMachine(1).getDisk().setSlowdown(100);
         assertThat(listDiskObstacles(cluster, 2)).containsExactly("nodeId=1 " + StopCheck.VERIFYING_DESCRIPTION);
         cluster.waitUntil(() -> listDiskObstacles(cluster, 2).isEmpty());
+    }
+
+    @Test
+    void diskIsNotGivenUpWhileAPartnerCannotReadItsState() {
+        LogCluster cluster = new LogCluster(1, 3);
+        SimulatedKeyValueStore store = cluster.machines.getMachine(1).getKeyValueStore();
+        store.setUnreadableBlock(true);
+        assertThat(listDiskObstacles(cluster, 2))
+                .isNotEmpty()
+                .allMatch(obstacle -> obstacle.matches("nodeId=1 .* cannot verify .*"));
+
+        store.setUnreadableBlock(false);
+        assertThat(listDiskObstacles(cluster, 2)).isEmpty();
     }
 
     @Test

@@ -4,6 +4,9 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.store.LogContext;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.scheduler.TaskExecutor;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,8 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads every batch that this node shares with a partner whose disk is about to be given up, and replaces the corrupt
- * ones. A verification outlasts a request, so the requests with one id continue it. Owned by the event loop.
+ * Verifies the state store, reads every batch that this node shares with a partner whose disk is about to be given up,
+ * and replaces the corrupt ones. A verification outlasts a request, so the requests with one id continue it. Owned by
+ * the event loop.
  */
 public final class PairVerifier {
     /** A verification ends this long after its last request. */
@@ -30,15 +34,17 @@ public final class PairVerifier {
     private record Pair(int copysetId, int excludedSlot) {}
 
     private final LogContext context;
+    private final TaskExecutor executor;
     private final Function<BatchHeader, CompletableFuture<Void>> batchCopier;
     private final Map<Long, Verification> verifications = new HashMap<>();
 
     PairVerifier(LogContext context, Function<BatchHeader, CompletableFuture<Void>> batchCopier) {
         this.context = context;
+        this.executor = context.environment().createBlockingExecutor("store-verify", 1);
         this.batchCopier = batchCopier;
     }
 
-    /** Starts or continues a verification, and returns whether it is complete. */
+    /** Starts or continues a verification, and returns whether it is complete. Fails if a step has failed. */
     public CompletableFuture<Boolean> verifyPairs(int partnerNodeId, long verificationId) {
         List<Pair> pairs = listSharedPairs(partnerNodeId);
         verifications.values().removeIf(Verification::isExpired);
@@ -64,16 +70,19 @@ public final class PairVerifier {
         private List<Pair> requestedPairs = List.of();
         private CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
         private long requestNanos;
+        private boolean isStoreVerified;
+        private boolean isEndReported = true;
 
         boolean isExpired() {
             return context.getNanoTime() - requestNanos > IDLE_TIMEOUT.toNanos();
         }
 
-        /** After a failure, the next request repeats the failed step. */
+        /** After a failure has been reported, the next request repeats the failed step. */
         CompletableFuture<Boolean> awaitProgress(List<Pair> pairs) {
             requestedPairs = pairs;
             requestNanos = context.getNanoTime();
-            if (reading.isDone()) {
+            if (isEndReported) {
+                isEndReported = false;
                 reading = Futures.repeatWhileTrue(context.environment(), this::verifyNextBatches);
                 Futures.handleResult(
                         context.environment(),
@@ -82,7 +91,14 @@ public final class PairVerifier {
                         failure -> LOGGER.warn("The verification for check-stop pauses: {}", failure.toString()));
             }
             return CompletableFuture.anyOf(reading, Futures.awaitDelay(context.environment(), MAX_RESPONSE_DELAY))
-                    .handle((_, _) -> verifiedPairs.containsAll(pairs));
+                    .whenComplete((_, _) -> isEndReported = reading.isDone())
+                    .thenApply(_ -> verifiedPairs.containsAll(pairs));
+        }
+
+        private boolean verifyStore() throws IOException {
+            context.environment().getKeyValueStore().verifyChecksums();
+            context.store().evictCachedPages();
+            return true;
         }
 
         private CompletableFuture<Boolean> verifyNextBatches() {
@@ -92,6 +108,9 @@ public final class PairVerifier {
                     .orElse(null);
             if (pair == null || isExpired()) {
                 return CompletableFuture.completedFuture(false);
+            }
+            if (!isStoreVerified) {
+                return executor.submit(Priority.REPAIR, this::verifyStore).thenApply(_ -> isStoreVerified = true);
             }
             return context.store()
                     .verifyBatches(

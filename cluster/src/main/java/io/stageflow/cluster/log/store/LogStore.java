@@ -92,7 +92,10 @@ public final class LogStore {
                 environment.getKeyValueStore(),
                 Math.min(MAX_RECENT_BATCH_BYTES, MemoryShare.MESSAGE_LOG.getBytes(environment) / 4));
         reader = new SegmentReader(
-                segments, index, batch -> environment.getEventLoop().execute(() -> corruptionListener.accept(batch)));
+                segments,
+                index,
+                environment.getEventLoop()::getNanoTime,
+                batch -> environment.getEventLoop().execute(() -> corruptionListener.accept(batch)));
         reserve = new DiskReserve(environment.getDisk(), environment.getMemoryBudgetBytes());
         sparseSegments = new SparseSegments(segments, index, reserve);
         writeExecutor = environment.createBlockingExecutor("log-write", 1);
@@ -228,6 +231,11 @@ public final class LogStore {
             }
             return true;
         });
+    }
+
+    /** Makes the next read of each segment reach the device. Blocks. Thread-safe. */
+    public void evictCachedPages() throws IOException {
+        environment.getDisk().evictCachedPages(SegmentFiles.DIRECTORY);
     }
 
     /** Reports deleted and truncated segments to the damage listener, before the result completes. */

@@ -38,7 +38,7 @@ final class SegmentFiles {
         void visitEntry(SegmentEntry header, long position) throws IOException;
     }
 
-    private static final String DIRECTORY = "log";
+    static final String DIRECTORY = "log";
     private static final int MAGIC = 0x53464C47;
     private static final int FORMAT_VERSION = 3;
 

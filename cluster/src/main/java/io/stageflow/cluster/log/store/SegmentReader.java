@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and verifies stored records. Every method blocks. Thread-safe. */
@@ -23,15 +24,18 @@ final class SegmentReader {
 
     private final SegmentFiles segments;
     private final LogIndex index;
+    private final ReadFailures readFailures;
     private final Consumer<BatchHeader> corruptionListener;
     /** Keeps a segment from being deleted between an index lookup and the read that follows it. */
     private final ReadWriteLock deletionLock = new ReentrantReadWriteLock();
     /** By segment id, least recently used first. A reader removes the file that it uses. */
     private final LinkedHashMap<Long, DiskFile> idleFiles = new LinkedHashMap<>();
 
-    SegmentReader(SegmentFiles segments, LogIndex index, Consumer<BatchHeader> corruptionListener) {
+    SegmentReader(
+            SegmentFiles segments, LogIndex index, LongSupplier nanoClock, Consumer<BatchHeader> corruptionListener) {
         this.segments = segments;
         this.index = index;
+        this.readFailures = new ReadFailures(nanoClock);
         this.corruptionListener = corruptionListener;
     }
 
@@ -40,8 +44,17 @@ final class SegmentReader {
         deletionLock.readLock().lock();
         try (RecordCursor cursor = new RecordCursor()) {
             List<byte[]> records = new ArrayList<>(locations.size());
+            // Every failure of the request must be timed from now on, not only the first.
+            IOException lastFailure = null;
             for (RecordLocation location : locations) {
-                records.add(cursor.readRecord(location, isRaw));
+                try {
+                    records.add(cursor.readRecord(location, isRaw));
+                } catch (IOException failure) {
+                    lastFailure = failure;
+                }
+            }
+            if (lastFailure != null) {
+                throw lastFailure;
             }
             return records;
         } finally {
@@ -206,10 +219,11 @@ final class SegmentReader {
             try {
                 file.read(position & 0xFFFFFFFFL, ByteBuffer.wrap(record));
             } catch (IOException failure) {
-                // The batch needs a repair, but the error may be transient, so the record does not count as lost.
                 reportCorruptBatch(batch);
-                throw failure;
+                readFailures.requirePermanent(file, position, failure);
+                return LogStore.NO_RECORD;
             }
+            readFailures.recordSuccess(position);
             if (isRaw || RecordCodec.isIntact(location.messageId(), record)) {
                 return record;
             }

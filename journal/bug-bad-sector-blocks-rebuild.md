@@ -1,0 +1,17 @@
+# One bad sector in an only copy stopped a rebuild (HB1)
+
+**Found by** an independent tester, history. The [fix for read errors](bug-read-errors.md) had left this case.
+
+**Symptom.** During a disk replacement, one sector of the partner returned EIO. The repair never ended, 28 intact bodies kept one copy,
+and a FETCH of that mailbox returned none of its 99 intact messages.
+
+**Cause.** A read error failed the whole read request, and counted as temporary for ever.
+
+**Fix.** A record that has failed every read for 10 s, in a file that still syncs, is answered like one with a wrong checksum. Each later read
+tries the disk again, so a sector that recovers is still used.
+
+**Rejected.** Counting the first error as damage: readers would report a loss during a short outage of the device.
+
+**Test.** `ReadErrorTest.badSectorInTheOnlyCopyCostsOnlyItsRecord`.
+
+**Cost.** Each such sector delays a repair, and fails the reads that share a request with it, for 10 s.
