@@ -26,11 +26,11 @@ public final class EventRoutes {
     private EventRoutes() {}
 
     /** Also starts to write the events of {@code log}. */
-    static void addRoutes(MailEventLog log, AdminServer server, NodeOperations operations) {
+    static void addRoutes(MailEventLog log, Duration erasurePeriod, AdminServer server, NodeOperations operations) {
         ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("event-log").daemon().factory());
         writer.scheduleWithFixedDelay(log::flushEvents, 1, 1, TimeUnit.SECONDS);
-        writer.scheduleWithFixedDelay(log::rotateFiles, 0, 1, TimeUnit.HOURS);
+        log.scheduleRotation(writer, erasurePeriod);
         operations.addOperation("events", query -> log.findEvents(Json.MAPPER.readValue(query, MailEventQuery.class)));
         server.addRoute(
                 "GET",

@@ -109,7 +109,7 @@ public final class MailApplication implements Application<Envelope> {
         UserDirectory directory = directoryConfiguration.startDirectory(services, registry);
         new TraceRoutes(services, directory).addRoutes();
         MailEventLog events = new MailEventLog(getEventDirectory());
-        EventRoutes.addRoutes(events, services.adminServer(), services.operations());
+        EventRoutes.addRoutes(events, nodeSettings.erasurePeriod(), services.adminServer(), services.operations());
         smtpServer = receiver.startServer(services, directory, events, certificate::getContext);
         new MigrationRoutes(migrationDirectory, services.runtime(), directory).addRoutes(services.adminServer());
         MailboxInventory inventory = new MailboxInventory(

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -34,7 +36,8 @@ import org.slf4j.LoggerFactory;
 public final class MailEventLog {
     private static final long MAX_FILE_SIZE_BYTES = 4 << 20;
     private static final long MAX_BYTES_PER_KIND = 256 << 20;
-    private static final Duration RETENTION = Duration.ofDays(7);
+    private static final Duration MAX_RETENTION = Duration.ofDays(7);
+    private static final Duration MAX_ROTATION_INTERVAL = Duration.ofHours(1);
 
     /**
      * The newest matching events, oldest first.
@@ -53,6 +56,8 @@ public final class MailEventLog {
     private final Map<MailEvent.Kind, Buffer> buffers = new EnumMap<>(MailEvent.Kind.class);
     /** Also the lock for changes to the files. */
     private final Map<MailEvent.Kind, File> currentFiles = new EnumMap<>(MailEvent.Kind.class);
+
+    private volatile long retentionMillis = MAX_RETENTION.toMillis();
 
     public MailEventLog(Path directory) {
         this.directory = directory;
@@ -90,6 +95,14 @@ public final class MailEventLog {
                 }
             });
         }
+    }
+
+    /** Calls {@link #rotateFiles} so that no event stays longer than {@code erasurePeriod}. */
+    public void scheduleRotation(ScheduledExecutorService executor, Duration erasurePeriod) {
+        long intervalMillis = Math.min(MAX_ROTATION_INTERVAL.toMillis(), erasurePeriod.toMillis() / 8);
+        // A file takes events for one interval, and its deletion can be late by another.
+        retentionMillis = Math.min(MAX_RETENTION.toMillis(), erasurePeriod.toMillis() - 2 * intervalMillis);
+        executor.scheduleWithFixedDelay(this::rotateFiles, 0, intervalMillis, TimeUnit.MILLISECONDS);
     }
 
     /** Deletes the files beyond the limits of size and age, and has later events start new ones. */
@@ -184,7 +197,7 @@ public final class MailEventLog {
             totalBytes += file.length();
             if (file.length() == 0
                     || totalBytes > MAX_BYTES_PER_KIND
-                    || System.currentTimeMillis() - file.lastModified() > RETENTION.toMillis()) {
+                    || System.currentTimeMillis() - file.lastModified() > retentionMillis) {
                 file.delete();
             }
         }

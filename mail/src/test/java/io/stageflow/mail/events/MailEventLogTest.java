@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +56,21 @@ class MailEventLogTest {
         MailEventLog.Result result = log.findEvents(new MailEventQuery("", "ann", "", 0, Long.MAX_VALUE));
         assertThat(result.events()).hasSize(1);
         assertThat(result.omittedCount()).isEqualTo(99_900);
+    }
+
+    @Test
+    void keepsNoFileBeyondTheErasurePeriod() throws Exception {
+        Path oldFile = Files.writeString(directory.resolve("login-v1-1.gz"), "events");
+        Path newFile = Files.writeString(directory.resolve("login-v1-2.gz"), "events");
+        oldFile.toFile()
+                .setLastModified(
+                        System.currentTimeMillis() - Duration.ofHours(23).toMillis());
+        try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
+            new MailEventLog(directory).scheduleRotation(executor, Duration.ofDays(1));
+            executor.submit(() -> {}).get();
+        }
+        assertThat(oldFile).doesNotExist();
+        assertThat(newFile).exists();
     }
 
     @Test
