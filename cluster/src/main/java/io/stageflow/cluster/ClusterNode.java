@@ -66,6 +66,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     private final ReplicatedLog log;
     private final PartitionClient keyedClient;
     private final DeliveryForwarder deliveryForwarder;
+    private final AttemptJournal attempts;
     private final GraphExecutor executor;
     private final DeferredRunner deferredRunner;
     private final PartitionReplay replay;
@@ -96,7 +97,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 watchers,
                 stateMachine,
                 graph.keyedVertices().getFirst().name());
-        AttemptJournal attempts = new AttemptJournal(environment);
+        attempts = new AttemptJournal(environment);
         LocalPartitionOutputs outputs = new LocalPartitionOutputs(groups, stateMachine);
         deliveryForwarder = new DeliveryForwarder(environment, rpc, membership, groups, log.getRecordPush());
         executor = new GraphExecutor(
@@ -268,6 +269,11 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 .map(status -> "the state of partition %d differs from that on nodes %s"
                         .formatted(status.groupId(), status.divergentNodeIds()))
                 .toList();
+    }
+
+    /** Announces that an operator is stopping this process, so that its end counts against no running item. */
+    public CompletableFuture<Void> prepareStop() {
+        return CompletableFuture.allOf(attempts.withdrawAttempts(), executor.withdrawTakeoverAttempts());
     }
 
     public FailedItemClient getFailedItemClient() {

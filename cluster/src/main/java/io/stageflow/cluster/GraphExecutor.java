@@ -112,6 +112,10 @@ public final class GraphExecutor {
         return context.outputs().routeStoredRecord(messageId, content, false, () -> false);
     }
 
+    public CompletableFuture<Void> withdrawTakeoverAttempts() {
+        return takeovers.withdrawAttempts();
+    }
+
     public Stream<UndeliveredRequest> streamUndeliveredRequests() {
         return Stream.concat(takeovers.streamUndeliveredRequests(), source.streamUndeliveredRequests());
     }

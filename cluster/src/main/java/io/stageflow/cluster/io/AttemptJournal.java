@@ -59,6 +59,7 @@ public final class AttemptJournal {
     private final TaskExecutor writer;
     private final Map<String, List<StageAttempt>> interruptedByScope;
     private final List<Attempt> runningAttempts = new ArrayList<>();
+    private boolean isStopping;
 
     /** These complete when the earlier attempts, and the earlier isolated ones, exclude no later one. */
     private CompletableFuture<Void> allEnded = CompletableFuture.allOf();
@@ -124,6 +125,12 @@ public final class AttemptJournal {
         });
     }
 
+    /** Before an orderly stop: the end of this process counts against no attempt, not even one that starts later. */
+    public CompletableFuture<Void> withdrawAttempts() {
+        isStopping = true;
+        return writeRunningAttempts(true);
+    }
+
     private Stream<StageAttempt> streamInterrupted(String scope, long sequence) {
         return interruptedByScope.getOrDefault(scope, List.of()).stream()
                 .filter(attempt -> attempt.getStartSequence() <= sequence && sequence < attempt.getEndSequence());
@@ -133,7 +140,7 @@ public final class AttemptJournal {
     private CompletableFuture<Void> writeRunningAttempts(boolean isDurable) {
         StageAttempts attempts = StageAttempts.newBuilder()
                 .addAllAttempts(runningAttempts.stream()
-                        .filter(attempt -> !attempt.isSuspended)
+                        .filter(attempt -> !attempt.isSuspended && !isStopping)
                         .map(attempt -> attempt.entry)
                         .toList())
                 .build();

@@ -2,6 +2,7 @@ package io.stageflow.cluster.takeover;
 
 import io.stageflow.cluster.execution.proto.AttemptExchange;
 import io.stageflow.cluster.execution.proto.TakeoverAttempt;
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.StreamRecovery;
@@ -9,6 +10,7 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.core.graph.UnavailableException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,11 +36,14 @@ final class AttemptRegistry {
     private final Rpc rpc;
     private final Membership membership;
     private final StreamRecovery recovery;
+    private final int nodeId;
     private final long processId;
     private final Map<StreamId, Map<Long, TakeoverAttempt>> attemptsByStream = new HashMap<>();
     private long version;
+    private boolean isStopping;
 
     AttemptRegistry(NodeEnvironment environment, Rpc rpc, Membership membership, StreamRecovery recovery) {
+        this.nodeId = environment.getNodeId();
         this.rpc = rpc;
         this.membership = membership;
         this.recovery = recovery;
@@ -51,14 +56,26 @@ final class AttemptRegistry {
 
     /**
      * Registers that this process is about to run {@code sequence}. Returns the sequences at which processes that no
-     * longer answer were registered.
+     * longer answer were registered. Fails if one at {@code sequence} may be alive, because a holder still gets the
+     * heartbeats of its node.
      */
     CompletableFuture<List<Long>> beginAttempt(StreamId streamId, long sequence) {
-        return publishAttempt(streamId, TakeoverAttempt.newBuilder().setSequence(sequence));
+        return isStopping
+                ? CompletableFuture.failedFuture(new UnavailableException("this node is stopping"))
+                : publishAttempt(streamId, TakeoverAttempt.newBuilder().setSequence(sequence));
     }
 
     CompletableFuture<List<Long>> endAttempt(StreamId streamId) {
         return publishAttempt(streamId, TakeoverAttempt.newBuilder());
+    }
+
+    /** Before an orderly stop: ends all attempts of this process, and refuses further ones. */
+    CompletableFuture<Void> withdrawAttempts() {
+        isStopping = true;
+        return Futures.awaitAll(attemptsByStream.keySet().stream()
+                .sorted()
+                .map(this::endAttempt)
+                .toList());
     }
 
     void retainStreams(Collection<StreamId> streamIds) {
@@ -69,24 +86,43 @@ final class AttemptRegistry {
         getAttempts(streamId)
                 .put(
                         processId,
-                        attempt.setProcessId(processId).setVersion(++version).build());
-        List<Integer> nodeIds = recovery.listOpenStreams().stream()
-                .filter(stream -> stream.streamId().equals(streamId))
-                .flatMap(stream -> stream.holderNodeIds().stream())
-                .filter(nodeId -> !membership.isSuspected(nodeId))
-                .toList();
-        return rpc.callAll(nodeIds, EXCHANGE, createExchange(streamId), TIMEOUT, _ -> false)
+                        attempt.setProcessId(processId)
+                                .setNodeId(nodeId)
+                                .setVersion(++version)
+                                .build());
+        return rpc.callAll(listLiveHolders(streamId), EXCHANGE, createExchange(streamId), TIMEOUT, _ -> false)
                 .thenApply(responses -> {
                     Set<Long> liveProcessIds = new HashSet<>(List.of(processId));
+                    Set<Integer> unreachableLiveNodeIds = new HashSet<>();
                     for (AttemptExchange response : responses.values()) {
+                        unreachableLiveNodeIds.addAll(response.getLiveNodeIdsList());
                         mergeExchange(response);
                         liveProcessIds.add(response.getSenderProcessId());
                     }
-                    return getAttempts(streamId).values().stream()
+                    unreachableLiveNodeIds.removeAll(responses.keySet());
+                    List<TakeoverAttempt> silentAttempts = getAttempts(streamId).values().stream()
                             .filter(other -> other.hasSequence() && !liveProcessIds.contains(other.getProcessId()))
+                            .toList();
+                    if (attempt.getSequence() != ALL_SEQUENCES
+                            && silentAttempts.stream()
+                                    .anyMatch(other -> other.getSequence() == attempt.getSequence()
+                                            && other.hasNodeId()
+                                            && unreachableLiveNodeIds.contains(other.getNodeId()))) {
+                        throw new UnavailableException(
+                                "an unreachable holder may be running sequence=" + attempt.getSequence());
+                    }
+                    return silentAttempts.stream()
                             .map(TakeoverAttempt::getSequence)
                             .toList();
                 });
+    }
+
+    private List<Integer> listLiveHolders(StreamId streamId) {
+        return recovery.listOpenStreams().stream()
+                .filter(stream -> stream.streamId().equals(streamId))
+                .flatMap(stream -> stream.holderNodeIds().stream())
+                .filter(holderId -> !membership.isSuspected(holderId))
+                .toList();
     }
 
     private Map<Long, TakeoverAttempt> getAttempts(StreamId streamId) {
@@ -98,6 +134,7 @@ final class AttemptRegistry {
                 .setStreamNodeId(streamId.nodeId())
                 .setStreamEpoch(streamId.epoch())
                 .setSenderProcessId(processId)
+                .addAllLiveNodeIds(listLiveHolders(streamId))
                 .addAllAttempts(getAttempts(streamId).values())
                 .build();
     }

@@ -104,6 +104,11 @@ public final class TakeoverCoordinator {
         });
     }
 
+    /** See {@link AttemptRegistry#withdrawAttempts}. */
+    public CompletableFuture<Void> withdrawAttempts() {
+        return attempts.withdrawAttempts();
+    }
+
     public int countUnsealedStreams() {
         return (int) recovery.listOpenStreams().stream()
                 .filter(OpenStream::isSuperseded)

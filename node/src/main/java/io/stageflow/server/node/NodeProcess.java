@@ -17,6 +17,8 @@ import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
@@ -33,6 +35,8 @@ public final class NodeProcess {
 
     /** With fewer cores, front ends share the node's event loop, which saves two thread hand-offs per request. */
     private static final int MIN_CORES_FOR_FRONT_END_LOOPS = 3;
+
+    private static final int STOP_ANNOUNCEMENT_TIMEOUT_SECONDS = 2;
 
     private NodeProcess() {}
 
@@ -77,6 +81,7 @@ public final class NodeProcess {
                                     node.getMembership().getPeerHealth().isLocalCpuSlow()));
             return node;
         });
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> announceStop(startedNode), "announce-stop"));
         NodeOperations operations = environment.callOnEventLoop(() -> new NodeOperations(
                 environment.getNodeId(),
                 environment.getEventLoop(),
@@ -109,6 +114,20 @@ public final class NodeProcess {
             AgentCheckServer.start(
                     nodeSettings.agentCheckAddress(),
                     () -> startedNode.isAccepting() ? application.getWeightPercent() : 0);
+        }
+    }
+
+    /** Shutdown hooks also run if a stage calls {@link System#exit}. That end must count against the stage's item. */
+    private static void announceStop(ClusterNode<?> node) {
+        boolean isSignal = Thread.getAllStackTraces().values().stream()
+                .flatMap(Arrays::stream)
+                .noneMatch(frame -> frame.getClassName().equals(Runtime.class.getName())
+                        && frame.getMethodName().equals("exit"));
+        if (isSignal) {
+            CompletableFuture.completedFuture(node)
+                    .thenComposeAsync(ClusterNode::prepareStop, node.getEventLoop())
+                    .completeOnTimeout(null, STOP_ANNOUNCEMENT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .join();
         }
     }
 
