@@ -25,6 +25,8 @@ request's bytes once it is routed, and `PartitionQueue` is bounded only by count
 starts no later item, and drops those that have started. If the queue's other channels hold 4 MiB, it drops all of them; those channels then make progress.
 The next load is sized by the average of the retained items, so that few stage calls are repeated.
 
+`RequestWriter` now counts the routed items of a request toward the memory at which admission stops.
+
 A smaller fixed load was rejected, because it limits a channel's throughput behind a slow stage. So was one budget per node: a full queue
 could hold the memory that the queue after it needs to drain.
 
@@ -33,4 +35,4 @@ could hold the memory that the queue after it needs to drain.
 The input of each stateless call for an emitted item is encoded once more. Dropped items are routed again. The bound is about 5 MiB per queue
 and led partition, and still outside `memory_budget_mib`.
 
-Tests: `GraphFailureTest.boundsTheMemoryOfEmittedItemsThatAnEdgeExpands`, which failed before the fix, and `ChannelLoadTest`, written with it.
+Tests: `GraphFailureTest.boundsTheMemoryOfEmittedItemsThatAnEdgeExpands` and `countsTheExpandedItemsOfARequestUntilTheyAreApplied`, which fail without the fix, and `ChannelLoadTest`, written with it.

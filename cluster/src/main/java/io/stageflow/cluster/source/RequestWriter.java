@@ -201,7 +201,7 @@ final class RequestWriter {
                                 environment,
                                 context.outputs().routeRequest(append.messageId(), commit.request(), content),
                                 items -> {
-                                    request.markProcessed();
+                                    request.markProcessed(items.getSerializedSize());
                                     resequencer.releaseRequest(request, route, items, reference);
                                 },
                                 environment::halt);
@@ -230,7 +230,7 @@ final class RequestWriter {
                 commit.acknowledgment().completeExceptionally(failure);
             } else if (log.isCheckpointed(request.messageId)) {
                 request.markAcknowledged();
-                request.markProcessed();
+                request.markProcessed(0);
                 commit.acknowledgment().complete(request.messageId.toString());
                 resequencer.skipRequest(request);
             } else {
@@ -282,10 +282,10 @@ final class RequestWriter {
             undeliveredRequests.add(this);
         }
 
-        void markProcessed() {
+        void markProcessed(int itemsSizeBytes) {
             isProcessed = true;
             slot.markProcessed();
-            setHeldBytes(getOverheadBytes());
+            setHeldBytes(Math.max(getOverheadBytes(), itemsSizeBytes));
         }
 
         /** The stream was fenced; the node that seals it decides whether the record is delivered. */

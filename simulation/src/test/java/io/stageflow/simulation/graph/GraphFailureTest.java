@@ -98,6 +98,19 @@ class GraphFailureTest {
     }
 
     @Test
+    void countsTheExpandedItemsOfARequestUntilTheyAreApplied() {
+        var cluster = startCluster((_, flow) ->
+                flow.map(_ -> "x".repeat(400_000), Codec.TEXT).addKeyedStage("end", new RecordingStage("end")));
+        sendRequest(cluster, "one");
+        cluster.getSimulation()
+                .runUntil(() -> cluster.getMachines().sumMetric("delivery_queued_items") > 0, Duration.ofSeconds(1));
+        assertThat(cluster.getMachines().sumMetric("source_memory_bytes")).isGreaterThan(400_000);
+
+        cluster.getSimulation().advanceTime(Duration.ofSeconds(2));
+        assertThat(cluster.getMachines().sumMetric("source_memory_bytes")).isZero();
+    }
+
+    @Test
     void keepsARequestWhoseStatelessOutputIsTooLarge() {
         AtomicInteger outputSizeBytes = new AtomicInteger(2 * Graph.MAX_ITEM_SIZE_BYTES);
         var cluster = startCluster((_, flow) -> flow.addStatelessStage(
