@@ -66,6 +66,9 @@ public final class AdminServer implements AutoCloseable {
     /** Covers the handler and the transmission of its response. */
     static final int RESPONSE_TIMEOUT_SECONDS = 300;
 
+    /** These also accept the token that a reload would read, which is the only one that its client has. */
+    private static final Set<String> RELOAD_PATHS = Set.of("/reload", "/reload/self");
+
     private static final int IDLE_CHECK_INTERVAL_MILLIS = 1000;
 
     private final InetSocketAddress address;
@@ -183,7 +186,10 @@ public final class AdminServer implements AutoCloseable {
 
     private @Nullable Response checkAccess(HttpExchange exchange) {
         if (credentials != null) {
-            if (BearerToken.matchesHeader(credentials.get().getAdminToken(), getHeader(exchange, "Authorization"))) {
+            String header = getHeader(exchange, "Authorization");
+            if (BearerToken.matchesHeader(credentials.get().getAdminToken(), header)
+                    || (RELOAD_PATHS.contains(exchange.getRequestURI().getPath())
+                            && credentials.get().matchesTokenFile(header))) {
                 return null;
             }
             exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");

@@ -30,6 +30,7 @@ public final class NodeCredentials {
     private static final String KEY_FILE = "node.key";
     private static final String TOKEN_FILE = "admin.token";
 
+    private final Path directory;
     private final X509Certificate[] authorities;
     private final X509Certificate[] chain;
     private final PrivateKey key;
@@ -37,6 +38,7 @@ public final class NodeCredentials {
     private final TransportConfig.Tls transportTls;
 
     public NodeCredentials(Path directory) throws IOException {
+        this.directory = directory;
         authorities = Certificates.readCertificates(directory.resolve(AUTHORITY_FILE));
         chain = Certificates.readCertificates(directory.resolve(CERTIFICATE_FILE));
         key = Certificates.readMatchingKey(directory.resolve(KEY_FILE), chain[0]);
@@ -104,6 +106,15 @@ public final class NodeCredentials {
 
     public String getAdminToken() {
         return adminToken;
+    }
+
+    /** Whether the {@code Authorization} header has the token that the directory holds now. */
+    public boolean matchesTokenFile(String header) {
+        try {
+            return BearerToken.matchesHeader(readToken(directory), header);
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     public TransportConfig.Tls getTransportTls() {

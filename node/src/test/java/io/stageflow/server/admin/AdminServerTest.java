@@ -2,6 +2,7 @@ package io.stageflow.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.server.config.Json;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,6 +72,29 @@ class AdminServerTest {
                 assertThat(client.sendRequest("GET", "/number", Map.of(), Integer.class))
                         .isEqualTo(7);
             }
+        }
+    }
+
+    @Test
+    void acceptsAReplacedTokenOnlyForAReload(@TempDir Path directory) throws Exception {
+        Path hostDirectory = NodeCredentials.issueCredentials(directory, "localhost");
+        NodeCredentials credentials = new NodeCredentials(hostDirectory);
+        Files.writeString(
+                hostDirectory.resolve("admin.token"), UUID.randomUUID().toString());
+        try (var secureServer =
+                        new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), () -> credentials);
+                var client = new AdminClient(
+                        List.of(URI.create("https://127.0.0.1:" + secureServer.start())), hostDirectory)) {
+            secureServer.setDefaultRoute(_ -> AdminServer.Response.createJson(200, 7));
+            for (String path : List.of("/reload", "/reload/self")) {
+                assertThat(client.sendRequest("POST", path, Map.of(), Integer.class))
+                        .isEqualTo(7);
+            }
+            assertThatThrownBy(() -> client.sendRequest("POST", "/other", Map.of(), Integer.class))
+                    .hasMessageContaining("token");
+            Files.delete(hostDirectory.resolve("admin.token"));
+            assertThatThrownBy(() -> client.sendRequest("POST", "/reload", Map.of(), Integer.class))
+                    .hasMessageContaining("token");
         }
     }
 
