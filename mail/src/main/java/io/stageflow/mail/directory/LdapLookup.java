@@ -51,6 +51,7 @@ final class LdapLookup {
     private final Set<String> visitedEntries = new HashSet<>();
     private final Set<List<String>> visitedReferences = new HashSet<>();
     private final Set<String> unfollowedUrls = new LinkedHashSet<>();
+    private int foundEntryCount;
 
     /** The lookup starts at the first of {@code allServers}. */
     LdapLookup(LdapUserStore.Options options, List<LdapServers> allServers) {
@@ -136,6 +137,7 @@ final class LdapLookup {
             }
             return entries;
         });
+        foundEntryCount += entries.size();
         for (Entry entry : entries.values()) {
             if (!visitedEntries.add(entry.getDN())) {
                 continue;
@@ -214,7 +216,11 @@ final class LdapLookup {
         for (String userId : listValues(group, "memberUid")) {
             SearchRequest request = options.createRequest("*");
             request.setFilter(Filter.createANDFilter(Filter.createEqualityFilter("uid", userId), request.getFilter()));
+            int previousEntryCount = foundEntryCount;
             collectUsers(mainServers, request);
+            if (foundEntryCount == previousEntryCount) {
+                requireCompleteSearch();
+            }
         }
     }
 

@@ -21,7 +21,7 @@ public final class LdapAccounts {
      */
     public record User(String entryId, List<String> addresses, long createdEpochMillis, long modifiedEpochMillis) {}
 
-    private record CachedMailbox(String entryId, String mailbox) {}
+    private record CachedMailbox(String entryId, String address, String mailbox) {}
 
     static final String ENTRY_PREFIX = "Id:";
     private static final int CACHE_SLOT_COUNT = 1 << 15;
@@ -44,7 +44,10 @@ public final class LdapAccounts {
      */
     public @Nullable String findCachedMailbox(User user) {
         CachedMailbox cached = cache.get(getSlotIndex(user));
-        return cached != null && cached.entryId().equals(user.entryId()) && !mayBeReattached(user)
+        return cached != null
+                        && cached.entryId().equals(user.entryId())
+                        && cached.address().equals(user.addresses().getFirst())
+                        && !mayBeReattached(user)
                 ? cached.mailbox()
                 : null;
     }
@@ -57,7 +60,10 @@ public final class LdapAccounts {
                     current -> current.isEmpty() ? ByteString.copyFromUtf8(assignMailbox(user)) : current);
         }
         String mailbox = value.toStringUtf8();
-        cache.set(getSlotIndex(user), new CachedMailbox(user.entryId(), mailbox));
+        recordRename(user, mailbox);
+        cache.set(
+                getSlotIndex(user),
+                new CachedMailbox(user.entryId(), user.addresses().getFirst(), mailbox));
         return mailbox;
     }
 
@@ -100,6 +106,26 @@ public final class LdapAccounts {
                     .filter(url -> !root.getLdapScannedUrlsList().contains(url))
                     .forEach(root::addLdapScannedUrls);
         });
+    }
+
+    /**
+     * Makes {@code user} the last user of its first address. Until the scan ends, another entry may own the mail there.
+     */
+    private void recordRename(User user, String mailbox) {
+        String address = user.addresses().getFirst();
+        if (!AccountRegistry.getFirstAddress(mailbox).equals(address)
+                && findMailbox(
+                                AccountRegistry.decodeHistory(
+                                        registry.getRegister(address).readStaleValue()),
+                                user)
+                        .isEmpty()
+                && isScanComplete()) {
+            registry.updateHistory(address, history -> {
+                if (findMailbox(history, user).isEmpty()) {
+                    history.add(createAssignment(user, mailbox));
+                }
+            });
+        }
     }
 
     private String assignMailbox(User user) {

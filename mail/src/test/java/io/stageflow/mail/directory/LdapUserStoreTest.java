@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -196,6 +197,44 @@ class LdapUserStoreTest {
             assertThat(directory.authenticate(BOB, "secret").join()).isPresent();
             awaitScan(stoppedUrl, child.url);
         }
+    }
+
+    @Test
+    void refusesAPosixGroupWithAMemberThatAnUnconfiguredServerMayHave() throws IOException {
+        Server server = new Server(
+                "include /etc/ldap/schema/cosine.schema\ninclude /etc/ldap/schema/nis.schema",
+                formatUser("carol", "uid: carol"),
+                formatReference("bob", "ldap://branch.invalid/cn=bob,o=test"),
+                formatEntry("local", "posixGroup", "gidNumber: 1", "mail: local@a.test", "memberUid: carol"),
+                formatEntry(
+                        "team",
+                        "posixGroup",
+                        "gidNumber: 2",
+                        "mail: team@a.test",
+                        "memberUid: carol",
+                        "memberUid: bob"));
+        try (TestProcess _ = server.startProcess()) {
+            StoredDirectory directory = openDirectory(server.url);
+            assertThat(resolveMailboxes(directory, "local@a.test")).containsExactly("carol@a.test");
+            assertUnavailable(directory, "team@a.test");
+        }
+    }
+
+    @Test
+    void recordsARenamedEntryAsTheLastUserOfItsNewAddress() {
+        AccountRegistry registry = new AccountRegistry(cluster, () -> 0);
+        registry.readChanges();
+        LdapAccounts accounts = new LdapAccounts(registry, List.of());
+        accounts.completeScan();
+        cluster.deliverMessage(accounts.resolveMailbox(new LdapAccounts.User("first", List.of(BOB), 1, 1)));
+        String mailbox = accounts.resolveMailbox(new LdapAccounts.User("second", List.of("carol@a.test"), 1, 1));
+        LdapAccounts.User renamedUser = new LdapAccounts.User("second", List.of(BOB), 1, 2);
+        assertThat(Objects.requireNonNullElseGet(
+                        accounts.findCachedMailbox(renamedUser), () -> accounts.resolveMailbox(renamedUser)))
+                .isEqualTo(mailbox);
+        assertThat(registry.findLastMailbox(BOB)).contains(mailbox);
+        assertThat(accounts.resolveMailbox(new LdapAccounts.User("third", List.of(BOB), 1, 1)))
+                .isNotIn(BOB, mailbox);
     }
 
     @Test
