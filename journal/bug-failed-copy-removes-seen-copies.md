@@ -11,8 +11,12 @@
 **Fix.** A `PendingCopy` now means "no client has seen these copies". `MailboxClient.runQuery` returns no reply that has one. It first sends a
 command that deletes the record, and the partition's log decides the race:
 
-- If the reader is first, the copies are permanent. The COPY continues without a record, and closes its connection if it fails.
+- If the reader is first, the copies are permanent. The COPY continues without a record, and closes its connection if it cannot finish.
 - If the session's abort is first, the reader completes the removal and sees none of the copies. The COPY gets NO.
+
+At first such a COPY ended at any timeout. The script of IM2, whose observer reads the target, then left a partial COPY again. The target now stores the id
+of its latest batch, from which the session learns whether a batch without a reply was applied, and continues. This relies on
+[command deadlines](bug-command-applies-after-failure.md). An abort clears the id; otherwise a lost reply to it would let the COPY finish without its first copies.
 
 The lease is gone. Stage version 2 has no records, so during a rolling upgrade a failed COPY removes nothing and closes its connection. A COPY
 looks for expunged messages before its first batch, so that this ordinary failure stays a NO.
@@ -20,7 +24,8 @@ looks for expunged messages before its first batch, so that this ordinary failur
 **Options that lost.** Never removing copies is simpler, but then every interrupted COPY leaves duplicates for its retry. Removing a copy only while its
 original exists still loses mail, since the client can expunge the original afterwards.
 
-**Tests.** `FailedCommandTest`: `copyKeepsCopiesThatAClientHasSeenAndGetsNoRefusal` and `reader*`.
+**Tests.** `FailedCommandTest`: `copy*` and `reader*`.
 
-**Cost.** One command and one more query for the first reader of a running COPY's target. If a session idles in the target, an interrupted COPY keeps its
-copies and has no tagged reply, so a retry duplicates them. A first batch with an unknown outcome and no record also closes the connection.
+**Cost.** One command and one more query for the first reader of a running COPY's target. A COPY whose target was read keeps its copies and has no tagged reply
+if it is refused midway, if an outage exceeds 40 s, or if another large COPY has overwritten the batch id. A retry then duplicates them. An unknown outcome of the
+first or last batch can also close the connection.

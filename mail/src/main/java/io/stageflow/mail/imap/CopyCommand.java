@@ -11,7 +11,6 @@ import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -21,6 +20,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * exactly one folder.
  */
 final class CopyCommand {
+    private static final String INTERRUPTION_TEXT = "The COPY was interrupted, and may have copied messages";
+
     private final SelectedFolder folder;
     private final MailboxClient client;
     private final String targetName;
@@ -35,7 +36,7 @@ final class CopyCommand {
     private long targetUidBase;
     private boolean isTargetRenumbered;
 
-    /** Whether a MOVE has repeated a batch, whose first attempt may have assigned unknown UIDs. */
+    /** Whether a batch without a reply may have assigned UIDs. */
     private boolean hasUnknownUids;
 
     CopyCommand(SelectedFolder folder, String targetName) {
@@ -82,18 +83,55 @@ final class CopyCommand {
             throw new MailboxException(MailboxReply.Status.MESSAGE_EXPUNGED);
         }
         FolderCommands.checkQuota(client, account, () -> sumSizes(uids));
-        try {
-            sendCopyBatches(uids, account.quotaBytes(), requiresAllMessages);
-        } catch (RuntimeException failure) {
-            boolean mayHaveCopies = !newUids.isEmpty() || !(failure instanceof MailboxException);
-            if (mayHaveCopies && SequenceSets.countSequences(uids) > MailboxStage.BATCH_SIZE) {
-                mayHaveCopies = !MailboxRetries.retryWhileUnavailable(
-                        this::removeCopies, "The COPY failed, and its copies cannot be removed");
+        MailboxCommand.CopyBatch.Builder batch =
+                MailboxCommand.CopyBatch.newBuilder().setCopyId(copyId).setRequiresAllMessages(requiresAllMessages);
+        for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+            MailboxCommand.Builder command = folder.createCommand(batches.next())
+                    .setCopyToFolderId(targetId)
+                    .setQuotaBytes(account.quotaBytes())
+                    .setCopyBatch(batch.setIsLast(!batches.hasNext()));
+            try {
+                sendCopyBatch(command);
+            } catch (RuntimeException failure) {
+                recoverBatch(command, failure);
             }
-            if (mayHaveCopies) {
-                throw new IOException("[UNAVAILABLE] The COPY was interrupted, and may have copied messages", failure);
-            }
+            batch.setIndex(batch.getIndex() + 1);
+        }
+    }
+
+    /** Throws {@code failure} if the COPY can be undone. Otherwise it completes the batch, or ends the session. */
+    private void recoverBatch(MailboxCommand.Builder command, RuntimeException failure) throws IOException {
+        MailboxCommand.CopyBatch batch = command.getCopyBatch();
+        if (failure instanceof MailboxException && newUids.isEmpty()) {
             throw failure;
+        }
+        boolean hasSeveralBatches = batch.getIndex() > 0 || !batch.getIsLast();
+        if (hasSeveralBatches && MailboxRetries.retryWhileUnavailable(this::removeCopies, INTERRUPTION_TEXT)) {
+            throw failure;
+        }
+        if (!hasSeveralBatches || !(failure instanceof CompletionException) || !completeBatch(command)) {
+            throw new IOException("[UNAVAILABLE] " + INTERRUPTION_TEXT, failure);
+        }
+    }
+
+    /** Returns whether a batch without a reply is now known to be applied. A failed command takes no effect later. */
+    private boolean completeBatch(MailboxCommand.Builder command) throws IOException {
+        int index = command.getCopyBatch().getIndex();
+        try {
+            return MailboxRetries.retryWhileUnavailable(
+                    () -> {
+                        long appliedIndex =
+                                client.peekState(targetId).getState().getLastCopyBatchId() - copyId;
+                        if (appliedIndex == index - 1) {
+                            sendCopyBatch(command);
+                            return true;
+                        }
+                        hasUnknownUids = true;
+                        return appliedIndex == index;
+                    },
+                    INTERRUPTION_TEXT);
+        } catch (MailboxException _) {
+            return false;
         }
     }
 
@@ -104,19 +142,11 @@ final class CopyCommand {
                 .sum();
     }
 
-    private void sendCopyBatches(SequenceSet uids, long quotaBytes, boolean requiresAllMessages) {
-        MailboxCommand.CopyBatch.Builder conditions =
-                MailboxCommand.CopyBatch.newBuilder().setCopyId(copyId).setRequiresAllMessages(requiresAllMessages);
-        for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
-            List<Long> batch = batches.next();
-            MailboxReply reply = sendBatch(folder.createCommand(batch)
-                    .setCopyToFolderId(targetId)
-                    .setQuotaBytes(quotaBytes)
-                    .setCopyBatch(conditions.setIsLast(!batches.hasNext())));
-            conditions.setContinuesRecord(true);
-            if (requiresAllMessages && reply.getUidsCount() < batch.size()) {
-                throw new MailboxException(MailboxReply.Status.MESSAGE_EXPUNGED);
-            }
+    private void sendCopyBatch(MailboxCommand.Builder command) {
+        MailboxReply reply = sendBatch(command);
+        // A stage version below 3 does not check this.
+        if (command.getCopyBatch().getRequiresAllMessages() && reply.getUidsCount() < command.getUidsCount()) {
+            throw new MailboxException(MailboxReply.Status.MESSAGE_EXPUNGED);
         }
     }
 

@@ -18,8 +18,13 @@ record PendingCopies(FolderState.Builder folder) {
     }
 
     void recordBatch(MailboxCommand.CopyBatch batch, List<Long> newUids) {
+        if (!batch.getIsLast()) {
+            folder.setLastCopyBatchId(batch.getCopyId() + batch.getIndex());
+        } else if (batch.getIndex() > 0) {
+            folder.clearLastCopyBatchId();
+        }
         Optional<PendingCopy> copy = removeCopy(batch.getCopyId());
-        if (!batch.getIsLast() && (copy.isPresent() || !batch.getContinuesRecord())) {
+        if (!batch.getIsLast() && (copy.isPresent() || batch.getIndex() == 0)) {
             SequenceSet uids = SequenceSet.fromDeltas(
                     copy.orElse(PendingCopy.getDefaultInstance()).getUidsList());
             newUids.forEach(uids::add);
@@ -31,6 +36,8 @@ record PendingCopies(FolderState.Builder folder) {
     /** Aborts a COPY, and returns the next batch of its UIDs, which the record no longer has. */
     List<Long> takeAbortedBatch(long copyId, MailboxReply.Builder reply) {
         PendingCopy copy = removeCopy(copyId).orElseThrow(() -> new MailboxException(MailboxReply.Status.NO_SUCH_COPY));
+        // An aborted COPY must not be continued.
+        folder.clearLastCopyBatchId();
         SequenceSet uids = SequenceSet.fromDeltas(copy.getUidsList());
         List<Long> batch = uids.isEmpty()
                 ? List.of()

@@ -70,6 +70,19 @@ class FailedCommandTest {
         assertThat(fixture.runtime.getKeyedClient().listReleases()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyThatAClientHasSeenCompletesAfterAnOutage(boolean isBatchApplied) throws IOException {
+        fixture.requests.interceptBatch(2, sendRequest -> {
+            assertJunkCount(512);
+            return isBatchApplied ? LOSE_REPLY.interceptRequest(sendRequest) : ImapFixture.createUnavailableReply();
+        });
+
+        assertThat(client.tryCommand("COPY 1:* Junk"))
+                .containsPattern(isBatchApplied ? "tag OK COPY" : "tag OK \\[COPYUID \\d+ 1:1024 1:1024]");
+        assertJunkCount(1024);
+    }
+
     @Test
     void readerSeesNoCopiesOnceTheirRemovalHasBegun() throws IOException {
         AtomicReference<String> status = new AtomicReference<>();
@@ -85,7 +98,7 @@ class FailedCommandTest {
     }
 
     @Test
-    void readerKeepsNoPartOfACopyThatGetsARefusal() throws IOException {
+    void readerThatPrecedesTheAbortKeepsAllCopies() throws IOException {
         AtomicReference<MailboxCommand> abort = new AtomicReference<>();
         fixture.requests.interceptBatch(3, _ -> ImapFixture.createUnavailableReply());
         fixture.requests.interceptCommand(
@@ -96,10 +109,20 @@ class FailedCommandTest {
                     return sendRequest.get();
                 });
 
+        client.runCommand("COPY 1:* Junk");
+
+        assertJunkCount(1024);
+    }
+
+    @Test
+    void copyDoesNotContinueAfterARemovalWhoseReplyWasLost() throws IOException {
+        fixture.requests.interceptBatch(1, _ -> ImapFixture.createUnavailableReply());
+        fixture.requests.interceptCommand(MailboxCommand::hasAbortCopy, LOSE_REPLY);
+
         client.sendLine("tag COPY 1:* Junk\nnext LOGOUT");
 
-        assertThat(client.readUntil("* BYE")).doesNotContain("tag ");
-        assertJunkCount(768);
+        assertThat(client.readUntil("* BYE")).doesNotContain("tag OK");
+        assertJunkCount(0);
     }
 
     @Test
