@@ -16,5 +16,9 @@ by 10.7 s (HI4). 53 logins of users with an unavailable registry entry delayed a
 **Cost.** Two more operations on the memory pool per request. A reply can wait for memory after it has arrived, within the memory of its
 connection. One more query per batch of a FETCH while command memory is scarce.
 
-**Not covered.** A FETCH or SEARCH that waits for bodies on silent nodes keeps the memory that those bodies need. A search of a large folder
-keeps its memory if the partition fails during it.
+**Bodies on silent nodes.** A FETCH or SEARCH kept the memory of its bodies for a read timeout of 5 s, and every later one did the same.
+`ReplicaSelector` now probes a node after a read has timed out there, and fails a client's read at once while all of its copies are on such nodes
+(`SilentCopiesTest`; not run on real processes). Releasing the memory during the wait would leave the replies unbounded when disks are merely slow.
+
+**Not covered.** The reads of an outage's first 6 s still wait for their timeout. A shorter one would fail downloads whenever two disks are slow.
+A search of a large folder keeps its memory if the partition fails during it.

@@ -23,10 +23,12 @@ import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.Priority;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -79,6 +81,9 @@ public final class ReplicaSelector {
     private final LogContext context;
     private final RecordPush recordPush;
     private Map<Destination, List<Read>> pendingReads = new LinkedHashMap<>();
+    /** The nodes at which a read has timed out, and every probe since. */
+    private final Set<Integer> silentNodeIds = new HashSet<>();
+
     private long remoteCount;
     private long localCount;
     private long hedgedCount;
@@ -119,6 +124,11 @@ public final class ReplicaSelector {
         context.rpc().getRetryBudget().recordRequests(1);
         read.untriedNodeIds.addAll(
                 context.getMap().copysets().get(location.copysetId()).listPairSources(location.excludedSlot()));
+        // A client's read holds memory while it waits, which the clients of available bodies need.
+        if (priority == Priority.INTERACTIVE && silentNodeIds.containsAll(read.untriedNodeIds)) {
+            read.hasUnansweredCopy = true;
+            read.untriedNodeIds.clear();
+        }
         tryNextCopy(read);
         return read.record;
     }
@@ -299,8 +309,31 @@ public final class ReplicaSelector {
                 },
                 _ -> {
                     context.getHealth().recordFailure(destination.nodeId(), Resource.READ);
+                    if (hasTimedOut(startNanos) && silentNodeIds.add(destination.nodeId())) {
+                        probeSilentNode(destination.nodeId());
+                    }
                     reads.forEach(read -> read.hasUnansweredCopy |= !context.isLost(destination.nodeId()));
                     completeReads.accept(Collections.nCopies(reads.size(), LogStore.NO_RECORD));
+                });
+    }
+
+    private boolean hasTimedOut(long startNanos) {
+        return context.getNanoTime() - startNanos >= LogMethods.TIMEOUT.toNanos();
+    }
+
+    /** Sends empty reads until one ends without a timeout. */
+    private void probeSilentNode(int nodeId) {
+        long startNanos = context.getNanoTime();
+        Futures.handleResult(
+                context.environment(),
+                requestRecords(new Destination(nodeId, Priority.INTERACTIVE), List.of()),
+                _ -> silentNodeIds.remove(nodeId),
+                _ -> {
+                    if (hasTimedOut(startNanos) && !context.isLost(nodeId)) {
+                        probeSilentNode(nodeId);
+                    } else {
+                        silentNodeIds.remove(nodeId);
+                    }
                 });
     }
 
