@@ -19,17 +19,20 @@ import io.stageflow.mail.proto.RestoreBatch;
 import io.stageflow.mail.proto.RestoreProgress;
 import io.stageflow.mail.proto.SubscriptionImage;
 import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.mail.registry.RegistryTransfer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /** Restores a snapshot, or resumes that. */
@@ -83,10 +86,36 @@ public record SnapshotRestore(
     }
 
     private void restoreRegistry(List<Path> files, Set<String> confirmedAddresses) throws IOException {
+        Map<String, RegisterImage> renamesByAddress = new LinkedHashMap<>();
         for (Path file : files) {
-            Snapshot.visitRegisters(file, page -> restoreRegisters(page.toBuilder(), confirmedAddresses));
+            Snapshot.visitRegisters(
+                    file,
+                    page -> restoreRegisters(page.toBuilder(), confirmedAddresses)
+                            .forEach(rename -> renamesByAddress.put(rename.getName(), rename)));
         }
+        restoreRenames(files, renamesByAddress.values());
         client.channel().sendName("/restore/registry-end", backup.computeId(), Boolean.class);
+    }
+
+    /** As in a user file, a rename needs one former user, and a new address that had no account. */
+    private void restoreRenames(List<Path> files, Collection<RegisterImage> candidates) throws IOException {
+        Map<String, List<RegisterImage>> candidatesByNewAddress = candidates.stream()
+                .collect(Collectors.groupingBy(rename -> UserDirectory.normalizeUserName(rename.getNewAddress())));
+        for (Path file : candidates.isEmpty() ? List.<Path>of() : files) {
+            Snapshot.visitRegisters(
+                    file,
+                    page -> page.getRegistersList().stream()
+                            .filter(image -> image.hasUserFingerprint()
+                                    && RegistryTransfer.findAssignedMailbox(image)
+                                            .isPresent())
+                            .forEach(image ->
+                                    candidatesByNewAddress.remove(UserDirectory.normalizeUserName(image.getName()))));
+        }
+        candidatesByNewAddress.values().stream()
+                .filter(renames -> renames.size() == 1)
+                .forEach(renames -> client.sendMessage(
+                        "/restore/registers",
+                        RegisterImages.newBuilder().addAllRegisters(renames).build()));
     }
 
     private void restoreMailboxes(Snapshot snapshot, long uidGap) throws IOException, InterruptedException {
@@ -117,16 +146,20 @@ public record SnapshotRestore(
         return parentName;
     }
 
-    private void restoreRegisters(RegisterImages.Builder page, Set<String> confirmedAddresses) throws IOException {
+    /** Returns the registers whose users may have been renamed since the backup. */
+    private List<RegisterImage> restoreRegisters(RegisterImages.Builder page, Set<String> confirmedAddresses)
+            throws IOException {
         page.getRegistersBuilderList().stream()
                 .filter(register -> register.hasUserFingerprint()
                         && confirmedAddresses.contains(UserDirectory.normalizeUserName(register.getName())))
                 .forEach(RegisterImage.Builder::clearUserFingerprint);
-        DetachedMailboxes.parseFrom(client.sendMessage("/restore/registers", page.build()))
-                .getMailboxesByAddressMap()
+        DetachedMailboxes detached =
+                DetachedMailboxes.parseFrom(client.sendMessage("/restore/registers", page.build()));
+        detached.getMailboxesByAddressMap()
                 .forEach((address, mailbox) -> jobs.reportWarning(
                         "%s has an empty mailbox, because its password hash does not identify the user of the backup. If it is the same person, run: directory attach %<s %s"
                                 .formatted(address, mailbox)));
+        return detached.getRenamesList();
     }
 
     private void restoreMailbox(

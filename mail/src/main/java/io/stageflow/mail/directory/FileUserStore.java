@@ -19,7 +19,6 @@ import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.commons.codec.digest.MurmurHash2;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -289,7 +288,7 @@ public final class FileUserStore implements UserStore {
 
         @Override
         public long getCredentialVersion() {
-            return entry.getPasswordHash().isEmpty() ? 0 : MurmurHash2.hash64(entry.getPasswordHash());
+            return FileAccounts.computeFingerprint(entry.getPasswordHash());
         }
 
         @Override

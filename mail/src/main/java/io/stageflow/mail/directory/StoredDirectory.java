@@ -83,6 +83,23 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Optional<String>> findRenamedUser(String address, long fingerprint) {
+        return findUsers(domains.listSpellings(address), loginPool)
+                .thenApply(users -> users.stream()
+                        .filter(user -> users.size() == 1 && user.getCredentialVersion() == fingerprint)
+                        .map(user -> user.getAddresses().getFirst())
+                        .findFirst());
+    }
+
+    @Override
+    public void attachMailbox(String userName, String mailbox) {
+        findUser(userName)
+                .join()
+                .orElseThrow(() -> new IllegalArgumentException("the directory has no user " + userName))
+                .attachMailbox(mailbox);
+    }
+
+    @Override
     public CompletableFuture<Optional<String>> findAccountId(String userName) {
         return findUser(userName).thenApply(user -> user.flatMap(User::getAccountId));
     }

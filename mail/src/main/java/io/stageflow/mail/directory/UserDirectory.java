@@ -41,6 +41,16 @@ public interface UserDirectory {
         return CompletableFuture.completedFuture(OptionalLong.empty());
     }
 
+    /** Returns the address of the only target of the alias {@code address}, if that user has {@code fingerprint}. */
+    default CompletableFuture<Optional<String>> findRenamedUser(String address, long fingerprint) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** Gives {@code mailbox} to a user that {@link #findRenamedUser} has returned. Blocks. */
+    default void attachMailbox(String userName, String mailbox) {
+        throw new UnsupportedOperationException("the directory has no renamed users");
+    }
+
     /** Returns the id of the user's account, if the directory stores one. */
     default CompletableFuture<Optional<String>> findAccountId(String userName) {
         return CompletableFuture.completedFuture(Optional.empty());

@@ -15,7 +15,7 @@ record MessageCommands(
     /** Runs a command and returns its response code, which may be empty. */
     String runCommand(String name, CommandReader reader) throws IOException {
         SequenceSet uids =
-                name.equals("EXPUNGE") && !usesUids ? folder.view.copyUids() : resolveSet(reader.readToken(""));
+                name.equals("EXPUNGE") && !usesUids ? SelectedFolder.createAllUids() : resolveSet(reader.readToken(""));
         switch (name) {
             case "STORE" -> storeFlags(uids, reader);
             case "COPY" -> {

@@ -122,10 +122,15 @@ final class SelectedFolder {
         return reply;
     }
 
+    /** Includes the messages that the session has not been told about. */
+    static SequenceSet createAllUids() {
+        return SequenceSets.createRange(1, Long.MAX_VALUE);
+    }
+
     /** Expunges the messages that have the Deleted flag. A folder that another session has deleted has none. */
     void expungeAtClose() {
         try {
-            client.expungeDeleted(folderId, view.copyUids());
+            client.expungeDeleted(folderId, createAllUids());
         } catch (MailboxException rejection) {
             if (rejection.getStatus() != MailboxReply.Status.NO_SUCH_FOLDER) {
                 throw rejection;

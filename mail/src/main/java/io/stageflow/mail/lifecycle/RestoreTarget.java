@@ -71,12 +71,28 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
         RegistryTransfer transfer = new RegistryTransfer(inventory.registry());
         DetachedMailboxes.Builder detached = DetachedMailboxes.newBuilder();
         for (RegisterImage image : images.getRegistersList()) {
+            if (!image.getNewAddress().isEmpty()) {
+                RegistryTransfer.findAssignedMailbox(image).ifPresent(mailbox -> {
+                    transfer.recordRename(image.getName(), image.getNewAddress());
+                    directory.attachMailbox(image.getNewAddress(), mailbox);
+                });
+                continue;
+            }
             transfer.restoreRegister(image);
-            if (image.hasUserFingerprint() && mayHaveAnotherUser(image)) {
-                transfer.detachMailbox(image.getName())
-                        .filter(_ ->
-                                directory.findMailbox(image.getName()).join().isPresent())
-                        .ifPresent(mailbox -> detached.putMailboxesByAddress(image.getName(), mailbox));
+            if (!image.hasUserFingerprint() || !mayHaveAnotherUser(image)) {
+                continue;
+            }
+            boolean hasUser = directory.findMailbox(image.getName()).join().isPresent();
+            long removedFingerprint = hasUser ? 0 : image.getUserFingerprint();
+            transfer.detachMailbox(image.getName(), removedFingerprint)
+                    .filter(_ -> hasUser)
+                    .ifPresent(mailbox -> detached.putMailboxesByAddress(image.getName(), mailbox));
+            if (removedFingerprint != 0) {
+                directory
+                        .findRenamedUser(image.getName(), removedFingerprint)
+                        .join()
+                        .ifPresent(
+                                address -> detached.addRenames(image.toBuilder().setNewAddress(address)));
             }
         }
         return detached.build();

@@ -109,8 +109,10 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
         writersByOldName.forEach((folderName, writer) -> retireValue(catalog, folderName, writer.getUidValidity()));
         writersByNewName.forEach((folderName, writer) -> {
             long retiredValue = readRetiredValue(catalog, folderName);
-            if (writer.getUidValidity() <= retiredValue) {
-                writer.assignUidValidity(retiredValue, 0);
+            // A restored cluster does not know the values that the former one has retired.
+            if (writer.getUidValidity() <= retiredValue
+                    || !writer.folder.getRestoredSourceName().isEmpty()) {
+                writer.assignUidValidity(Math.max(retiredValue, writer.getUidValidity()), 0);
                 writer.saveFolder();
             }
         });

@@ -123,7 +123,7 @@ final class ExportedFolder {
     }
 
     /** Lists all exported files. Those of another UIDVALIDITY have no UID here, and move to a folder of their own. */
-    void writeUidList(long lastUid, MaildirTree tree, Consumer<String> onWarning) throws IOException {
+    void writeUidList(long lastUid, String guid, MaildirTree tree, Consumer<String> onWarning) throws IOException {
         LongArrayList uids = new LongArrayList();
         LongArrayList epochSeconds = new LongArrayList();
         MessageFileIndex.visitFiles(folder.directory(), (baseName, file) -> {
@@ -145,7 +145,8 @@ final class ExportedFolder {
         LongArrays.quickSort(uids.elements(), epochSeconds.elements(), 0, uids.size());
         Path temporaryFile = folder.directory().resolve("tmp", UidList.FILE_NAME);
         try (Writer list = Files.newBufferedWriter(temporaryFile)) {
-            list.write("3 V" + uidValidity + " N" + (uids.longStream().reduce(lastUid, Math::max) + 1) + "\n");
+            list.write("3 V" + uidValidity + " N" + (uids.longStream().reduce(lastUid, Math::max) + 1) + " G" + guid
+                    + "\n");
             for (int index = 0; index < uids.size(); index++) {
                 list.write(uids.getLong(index) + " :" + formatBaseName(epochSeconds.getLong(index), uids.getLong(index))
                         + "\n");

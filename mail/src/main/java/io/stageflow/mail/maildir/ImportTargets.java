@@ -50,13 +50,13 @@ final class ImportTargets {
 
     /**
      * Returns the folder that has imported from {@code source} under an earlier name. It takes the new name unless a
-     * client has chosen another one. Only Dovecot's GUID identifies a folder: several can have one UIDVALIDITY.
+     * client has chosen another one. Only a GUID identifies a folder: several can have one UIDVALIDITY.
      */
     Optional<FolderEntry> followSourceRename(ImportProgress source, String guid) throws IOException {
         for (Map.Entry<FolderEntry, ImportProgress> entry : progressByFolder.entrySet()) {
             FolderEntry folder = entry.getKey();
             if (guid.isEmpty()
-                    || !entry.getValue().getSourceId().equals(guid)
+                    || !entry.getValue().getSourceId().endsWith(guid)
                     || !hasSameOrigin(entry.getValue(), source)
                     || hasGuid(getSourceName(entry), guid)) {
                 continue;
@@ -124,8 +124,16 @@ final class ImportTargets {
         return name.isEmpty() ? entry.getKey().getName() : name;
     }
 
-    private static boolean hasSameOrigin(ImportProgress progress, ImportProgress source) {
+    static boolean hasSameOrigin(ImportProgress progress, ImportProgress source) {
         return progress.getSourceUidValidity() == source.getSourceUidValidity()
-                && (progress.getSourceId().isEmpty() || progress.getSourceId().equals(source.getSourceId()));
+                && (progress.getSourceId().isEmpty() || getOriginId(progress).equals(getOriginId(source)));
+    }
+
+    /**
+     * In an export, the mailbox's id precedes the folder's GUID, which earlier releases omit and a restore can change.
+     */
+    private static String getOriginId(ImportProgress progress) {
+        String sourceId = progress.getSourceId();
+        return sourceId.substring(0, Math.min(sourceId.length(), UidList.GUID_LENGTH));
     }
 }

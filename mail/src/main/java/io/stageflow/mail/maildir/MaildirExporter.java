@@ -205,7 +205,11 @@ public final class MaildirExporter {
             if (deletesObsoleteFiles) {
                 files.deleteObsoleteFiles();
             }
-            files.writeUidList(state.getState().getLastUid() - state.getState().getUidBase(), tree, warnings::add);
+            files.writeUidList(
+                    state.getState().getLastUid() - state.getState().getUidBase(),
+                    UidList.computeGuid(entry.getFolderId() + " " + client.mailbox()),
+                    tree,
+                    warnings::add);
             if (files.hasOmittedKeywords() && files.removeUnusedKeywords()) {
                 return exportFolder(tree, entry, state);
             }

@@ -36,7 +36,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.apache.commons.codec.digest.DigestUtils;
 
 /** One call of an import. */
 public final class MaildirImporter {
@@ -176,14 +175,11 @@ public final class MaildirImporter {
                     case KEEP -> true;
                     case NEW -> false;
                 };
-        String guid = exportedMailbox.isEmpty() ? uidList.getGuid() : "";
+        String guid = uidList.getGuid();
         ImportProgress source = ImportProgress.newBuilder()
                 .setSourceName(name)
                 .setSourceUidValidity(uidList.getUidValidity())
-                .setSourceId(
-                        exportedMailbox.isEmpty()
-                                ? guid
-                                : DigestUtils.sha256Hex(exportedMailbox).substring(0, 32))
+                .setSourceId(exportedMailbox.isEmpty() ? guid : UidList.computeGuid(exportedMailbox) + guid)
                 .build();
         MailboxCommand.Import.Builder action = MailboxCommand.Import.newBuilder()
                 .setSourceName(name)
@@ -229,6 +225,9 @@ public final class MaildirImporter {
             throw new IOException(
                     "the import cannot resume, because folder=%s was imported from another Maildir, or this one had no dovecot-uidlist and has changed. Move its files to a folder with a new name to import them all."
                             .formatted(name));
+        }
+        if (!state.getSourceId().isEmpty() && ImportTargets.hasSameOrigin(ImportRecords.getProgress(state), source)) {
+            action.setSourceId(state.getSourceId());
         }
         if (options.uidValidity() != ImportOptions.UidValidity.NEW
                 && state.getSourceUidValidity() >= target.getUidValidity()) {

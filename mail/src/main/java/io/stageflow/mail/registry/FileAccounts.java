@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.apache.commons.codec.digest.MurmurHash2;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +30,9 @@ public record FileAccounts(AccountRegistry registry) {
         }
 
         boolean hasCredentialOf(Assignment account) {
-            return !passwordHash.isEmpty() && account.getCredential().equals(computeCredential());
+            return !passwordHash.isEmpty()
+                    && (account.getCredential().equals(computeCredential())
+                            || account.getCredential().equals(encodeFingerprint(computeFingerprint(passwordHash))));
         }
     }
 
@@ -43,6 +46,16 @@ public record FileAccounts(AccountRegistry registry) {
 
     /** The lines of an address whose password hash differs from that in the previous version. */
     public record HashChange(User user, User previousUser) {}
+
+    /** Returns the digest of {@code passwordHash} that a backup holds, or 0 if it is empty. */
+    public static long computeFingerprint(String passwordHash) {
+        return passwordHash.isEmpty() ? 0 : MurmurHash2.hash64(passwordHash);
+    }
+
+    /** Returns the credential of an account whose hash is known only from a backup. */
+    static ByteString encodeFingerprint(long fingerprint) {
+        return ByteString.copyFromUtf8(Long.toHexString(fingerprint));
+    }
 
     /** Whether the mailbox of the user {@code address} is known to be {@code address}. Does not block. */
     public boolean hasDefaultMailbox(String address) {

@@ -98,8 +98,11 @@ public record RegistryTransfer(AccountRegistry registry) {
         }
     }
 
-    /** Ends the restored assignment of {@code address} and returns its mailbox. The present user gets an empty one. */
-    public Optional<String> detachMailbox(String address) {
+    /**
+     * Ends the restored assignment of {@code address} and returns its mailbox. The present user gets an empty one. A
+     * later line whose hash has the nonzero {@code fingerprint} undoes the removal.
+     */
+    public Optional<String> detachMailbox(String address, long fingerprint) {
         List<Assignment> restored = registry.updateHistory(address, history -> {
             if (history.isEmpty()) {
                 history.add(Assignment.newBuilder().setMailbox(address).build());
@@ -110,12 +113,22 @@ public record RegistryTransfer(AccountRegistry registry) {
         }
         Assignment current = restored.getLast();
         Assignment ended = current.toBuilder()
-                .clearCredential()
+                .setCredential(fingerprint == 0 ? ByteString.EMPTY : FileAccounts.encodeFingerprint(fingerprint))
                 .setRemovalEpoch(RESTORED_REMOVAL_EPOCH)
                 .build();
         registry.recordedNames.addNames(List.of(address));
         registry.updateHistory(address, history -> Collections.replaceAll(history, current, ended));
         return Optional.of(current.getMailbox());
+    }
+
+    /** Records that the account which {@link #detachMailbox} has ended continues at {@code newAddress}. */
+    public void recordRename(String address, String newAddress) {
+        registry.updateHistory(
+                address,
+                history -> history.add(history.removeLast().toBuilder()
+                        .setIsSuperseded(true)
+                        .setNewAddress(newAddress)
+                        .build()));
     }
 
     /** Records that {@code address} has no user, so that its next user gets an empty mailbox. */

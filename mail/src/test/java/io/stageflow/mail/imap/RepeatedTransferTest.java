@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -132,6 +133,55 @@ class RepeatedTransferTest {
     }
 
     @Test
+    void importFollowsARenameInAnExportedMailbox() throws Exception {
+        for (String name : List.of("Work", "Deleted", "Other")) {
+            runCommand("CREATE " + name);
+            runCommand("APPEND " + name + " {1+}\na");
+        }
+        try (ImapFixture other = new ImapFixture(directory.resolve("other"))) {
+            assertThat(mirrorMailbox(other).messageCount()).isEqualTo(3);
+            for (String command :
+                    List.of("RENAME Work Projects", "DELETE Deleted", "CREATE New", "APPEND New {1+}\nb")) {
+                runCommand(command);
+            }
+
+            assertThat(mirrorMailbox(other).messageCount()).isEqualTo(1);
+            assertThat(other.selectInbox().runCommand("LIST \"\" *"))
+                    .contains("Projects", "Deleted", "New")
+                    .doesNotContain("Work");
+        }
+    }
+
+    @Test
+    void importContinuesAnExportThatHadNoGuid() throws Exception {
+        fixture.deliverMessage("\na");
+        exportMailbox(() -> true);
+        Path uidList = directory.resolve("export/dovecot-uidlist");
+        Files.writeString(uidList, Files.readString(uidList).replaceFirst(" G\\w+", ""));
+        try (ImapFixture other = new ImapFixture(directory.resolve("other"))) {
+            importExport(other);
+            fixture.deliverMessage("\nb");
+
+            assertThat(mirrorMailbox(other).messageCount()).isEqualTo(1);
+            assertThat(other.selectInbox().runCommand("STATUS INBOX (MESSAGES)"))
+                    .contains("(MESSAGES 2)");
+        }
+    }
+
+    @Test
+    void renameOfARestoredFolderExceedsTheValuesOfTheFormerCluster() throws Exception {
+        long startEpochSeconds = Instant.now().getEpochSecond();
+        restoreEmptyFolder("Work");
+        assertThat(runCommand("STATUS Work (UIDVALIDITY)")).contains("(UIDVALIDITY 7)");
+
+        runCommand("RENAME Work Projects");
+
+        assertThat(Long.parseLong(
+                        runCommand("STATUS Projects (UIDVALIDITY)").replaceFirst("(?s).*UIDVALIDITY (\\d+).*", "$1")))
+                .isGreaterThanOrEqualTo(startEpochSeconds);
+    }
+
+    @Test
     void importTakesACopiedDirectoryForAnotherFolder() throws Exception {
         writeFolder(".Work", "V8 Gaa", 2);
         importMaildir();
@@ -154,23 +204,7 @@ class RepeatedTransferTest {
 
     @Test
     void importRefusesAFolderFromASnapshotWithoutImportProgress() throws Exception {
-        RestoreBatch.Builder batch = RestoreBatch.newBuilder()
-                .setSnapshotId("snapshot")
-                .setSourceName("snapshot/INBOX")
-                .setMailbox(ImapFixture.USER)
-                .setLastUsedUid(10);
-        batch.getFolderBuilder()
-                .getSummaryBuilder()
-                .setName("INBOX")
-                .setUidValidity(7)
-                .setLastUid(2);
-        ByteArrayOutputStream request = new ByteArrayOutputStream();
-        batch.build().writeDelimitedTo(request);
-        new RestoreTarget(
-                        new MailboxInventory(null, fixture.requests, null, null, null),
-                        fixture.runtime.getSource(MailGraph.IMPORT_STAGE, MailGraph.ENVELOPE),
-                        null)
-                .restoreBatch(new ByteArrayInputStream(request.toByteArray()));
+        restoreEmptyFolder("INBOX");
 
         assertThatThrownBy(this::importMaildir).hasMessageContaining("cannot resume");
     }
@@ -236,6 +270,37 @@ class RepeatedTransferTest {
         exportMailbox(() -> overlappingCalls.add(exportMailbox(() -> false)));
 
         assertThat(overlappingCalls).containsOnly(new TransferProgress(0, false, List.of(), List.of()));
+    }
+
+    private void restoreEmptyFolder(String name) throws Exception {
+        RestoreBatch.Builder batch = RestoreBatch.newBuilder()
+                .setSnapshotId("snapshot")
+                .setSourceName("snapshot/" + name)
+                .setMailbox(ImapFixture.USER)
+                .setKeepsUidValidity(true)
+                .setLastUsedUid(10);
+        batch.getFolderBuilder()
+                .getSummaryBuilder()
+                .setName(name)
+                .setUidValidity(7)
+                .setLastUid(2);
+        ByteArrayOutputStream request = new ByteArrayOutputStream();
+        batch.build().writeDelimitedTo(request);
+        new RestoreTarget(
+                        new MailboxInventory(null, fixture.requests, null, null, null),
+                        fixture.runtime.getSource(MailGraph.IMPORT_STAGE, MailGraph.ENVELOPE),
+                        null)
+                .restoreBatch(new ByteArrayInputStream(request.toByteArray()));
+    }
+
+    private TransferProgress mirrorMailbox(ImapFixture target) throws Exception {
+        exportMailbox(() -> true);
+        return importExport(target);
+    }
+
+    private TransferProgress importExport(ImapFixture target) throws Exception {
+        return new MaildirImporter(target.runtime, ImapFixture.USER, ImportOptions.DEFAULT, () -> true)
+                .importMailbox(directory.resolve("export"));
     }
 
     private TransferProgress importMaildir() throws Exception {

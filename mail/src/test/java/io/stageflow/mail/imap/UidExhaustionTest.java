@@ -60,7 +60,7 @@ class UidExhaustionTest {
         new MaildirExporter(fixture.runtime, ImapFixture.USER, /* deletesObsoleteFiles= */ false, () -> true)
                 .exportMailbox(exportDirectory);
         assertThat(Files.readString(exportDirectory.resolve("dovecot-uidlist")))
-                .startsWith("3 V" + uidValidity + " N7\n1 :");
+                .containsPattern("^3 V" + uidValidity + " N7 G[0-9a-f]{32}\n1 :");
     }
 
     @ParameterizedTest

@@ -53,11 +53,15 @@ class BackupTest {
                 "directory show bob@example.test", result -> result.output().contains("former"));
         writeUsers(
                 directory,
-                Map.of("ann", "a", "bob", "second", "cy", "c", "dee", "d", "eve", "e", "fay", "f", "gone", "g"));
+                Map.of("ann", "a", "bob", "second", "cy", "c", "dee", "d", "eve", "e", "fay", "f", "gone", "g"),
+                formatUsers(Map.of("hal", "h", "ida", "shared", "jo", "shared", "kim", "k")));
         cluster.waitUntil(
                 "directory show bob@example.test", result -> result.output().contains("~"));
         deliverMessage(cluster, "bob", "of the second Bob");
         deliverMessage(cluster, "ann", "inbound");
+        for (String user : List.of("hal", "ida", "jo", "kim")) {
+            cluster.runImap(user, createAppend("INBOX", "of " + user));
+        }
         cluster.runImap(
                 "ann",
                 "CREATE Work/Entw&APw-rfe",
@@ -89,7 +93,11 @@ class BackupTest {
         deliverMessage(cluster, "ann", "after the backup");
         cluster.runCommand("restore " + backup).assertResult(1, "needs a cluster without mail");
 
-        writeUsers(newDirectory, Map.of("ann", "a", "bob", "newpassword", "fay", "successor"));
+        writeUsers(
+                newDirectory,
+                Map.of("ann", "a", "bob", "newpassword", "fay", "successor", "harold", "h", "ida", "shared"),
+                "alias hal@example.test harold@example.test",
+                "alias jo@example.test ida@example.test");
         try (ProductionCluster restored = startCluster(newDirectory)) {
             Path sameUsers = Files.writeString(newDirectory.resolve("same.txt"), "\uFEFFBob@example.test\r\n\r\n");
             restored.runCommand("restore " + backup.resolve("shard-1-of-2")).assertResult(1, "lacks shards=[2/2]");
@@ -115,10 +123,14 @@ class BackupTest {
             restored.runCommand("directory attach fay@example.test fay@example.test")
                     .assertResult(0, "current");
             assertThat(restored.runImap("fay", "EXAMINE INBOX", FETCH)).contains("of the first Fay");
-            writeUsers(newDirectory, Map.of("ann", "a", "gone", "successor"));
+            assertThat(restored.runImap("harold", "EXAMINE INBOX", FETCH)).contains("of hal");
+            assertThat(restored.runImap("ida", "EXAMINE INBOX", FETCH)).contains("of ida");
+
+            writeUsers(newDirectory, Map.of("ann", "a", "gone", "successor", "kim", "k"));
             restored.waitUntil(
                     "directory show gone@example.test",
                     result -> result.output().matches("(?s).*former +1 .*current +0 .*"));
+            assertThat(restored.runImap("kim", "EXAMINE INBOX", FETCH)).contains("of kim");
         }
     }
 
@@ -205,13 +217,18 @@ class BackupTest {
         return started;
     }
 
-    private static void writeUsers(Path clusterDirectory, Map<String, String> saltsByUser) throws IOException {
+    private static void writeUsers(Path clusterDirectory, Map<String, String> saltsByUser, String... furtherLines)
+            throws IOException {
         PrivateFiles.writeString(
                 clusterDirectory.resolve("users.txt"),
-                saltsByUser.entrySet().stream()
-                        .map(user -> "user %s@example.test %s\n"
-                                .formatted(user.getKey(), Crypt.crypt("secret", "$6$" + user.getValue())))
-                        .collect(Collectors.joining()));
+                formatUsers(saltsByUser) + String.join("\n", furtherLines) + "\n");
+    }
+
+    private static String formatUsers(Map<String, String> saltsByUser) {
+        return saltsByUser.entrySet().stream()
+                .map(user -> "user %s@example.test %s\n"
+                        .formatted(user.getKey(), Crypt.crypt("secret", "$6$" + user.getValue())))
+                .collect(Collectors.joining());
     }
 
     private static void deliverMessage(ProductionCluster target, String user, String text) throws Exception {
