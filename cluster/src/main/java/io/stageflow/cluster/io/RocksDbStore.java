@@ -160,7 +160,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         startCompactionThreads();
         StoreDirectory storeDirectory = new StoreDirectory(directory);
         if (storeDirectory.hasMarker(Marker.DAMAGED)) {
-            Path damagedDirectory = storeDirectory.moveDamagedStore();
+            Path damagedDirectory = storeDirectory.moveDamagedStore(System.currentTimeMillis());
             LOGGER.error("The store is damaged. It remains in {} until this node has caught up", damagedDirectory);
         }
         Files.createDirectories(directory);

@@ -37,8 +37,8 @@ record StoreDirectory(Path path) {
     }
 
     /** Moves a store that is marked as damaged to a new directory, and returns that. */
-    Path moveDamagedStore() throws IOException {
-        String suffix = DAMAGED_INFIX + System.currentTimeMillis();
+    Path moveDamagedStore(long epochMillis) throws IOException {
+        String suffix = DAMAGED_INFIX + epochMillis;
         try {
             return Files.move(path, Path.of(path + suffix), StandardCopyOption.ATOMIC_MOVE);
         } catch (FileSystemException _) {
