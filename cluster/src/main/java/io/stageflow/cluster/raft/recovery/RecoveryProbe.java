@@ -212,8 +212,11 @@ public final class RecoveryProbe {
     /** Returns whether an entry may have been committed by two members that can no longer report it. */
     public LossSuspicion getLossSuspicion() {
         // An empty voter that has known the members since the group's creation may only have missed its entries.
+        // One that the best log has removed may have deleted its replica, even if no member has applied that entry.
         if (hasMissingEntry(RecoveryProbe::getCommittedMark)
-                || hasTwoEmptyVoters(report -> !report.getApplied().hasMembers() || report.getHasRecoveredMembers())) {
+                || hasTwoEmptyVoters(
+                        getBestReport().getVoterIdsList(),
+                        report -> !report.getApplied().hasMembers() || report.getHasRecoveredMembers())) {
             return LossSuspicion.EVIDENT_LOSS;
         }
         return listPossibleVoterIds().stream().anyMatch(context::isGone) || hasSignOfLoss()
@@ -222,11 +225,11 @@ public final class RecoveryProbe {
     }
 
     private boolean hasSignOfLoss() {
-        return hasMissingEntry(ReplicaReport::getHighWaterMark) || hasTwoEmptyVoters(_ -> true);
+        return hasMissingEntry(ReplicaReport::getHighWaterMark) || hasTwoEmptyVoters(listPossibleVoterIds(), _ -> true);
     }
 
-    private boolean hasTwoEmptyVoters(Predicate<ReplicaReport> filter) {
-        long emptyVoterCount = listPossibleVoterIds().stream()
+    private boolean hasTwoEmptyVoters(List<Integer> voterIds, Predicate<ReplicaReport> filter) {
+        long emptyVoterCount = voterIds.stream()
                 .map(this::getReport)
                 .filter(report -> report.getLast().getIndex() == 0 && filter.test(report))
                 .count();
