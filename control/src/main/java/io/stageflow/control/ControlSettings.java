@@ -57,6 +57,12 @@ public final class ControlSettings {
      */
     public static final long PARTITION_LATENESS_PER_PRIORITY_NANOS = 3_000_000_000L;
 
+    /**
+     * Writers admit as much for a slow partition as it applies in this time. A shorter one would also close a partition
+     * whose latency does not depend on its load. journal/bug-slow-copyset-starves-mail.md.
+     */
+    public static final long TARGET_DELIVERY_AGE_NANOS = 8_000_000_000L;
+
     /** The smallest admission window, in requests. journal/admission-cutoff.md. */
     public static final int MIN_WINDOW_SIZE = 32;
 

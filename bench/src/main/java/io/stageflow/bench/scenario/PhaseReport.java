@@ -16,6 +16,8 @@ import java.util.stream.Gatherers;
 /** The figures of one phase, and the promises that it must keep. {@code total} sums its generators. */
 record PhaseReport(Phase phase, Interval total, GoodputRule rule) {
     static final double MAX_DELIVERY_P99_MILLIS = 30_000;
+    private static final double MAX_UNDELIVERED_SECONDS = 30;
+    private static final int OVERDUE_POINT_COUNT = 5;
     private static final double MAX_UNANSWERED_SHARE = 1e-4;
     private static final int SECONDS_PER_MINUTE = 60;
     private static final int SETTLED_SECONDS = 3;
@@ -55,9 +57,20 @@ record PhaseReport(Phase phase, Interval total, GoodputRule rule) {
                 total.getLatency(Latency.DELIVERY).p99Millis() <= MAX_DELIVERY_P99_MILLIS,
                 "Delivery p99 exceeds 30 s in phase=" + phase.name());
         report.requireThat(
+                !hasOverdueMessage(), "An accepted message was undelivered for over 30 s in phase=" + phase.name());
+        report.requireThat(
                 total.getCount(Counter.HEALTHY_UNANSWERED) <= MAX_UNANSWERED_SHARE * countHealthyAttempts(),
                 "Healthy nodes left attemptCount=%d of %.0f without a reply in phase=%s"
                         .formatted(total.getCount(Counter.HEALTHY_UNANSWERED), countHealthyAttempts(), phase.name()));
+    }
+
+    /** The age must last, because a node that resumes reports its old messages until it learns of their takeover. */
+    private boolean hasOverdueMessage() {
+        return phase.points().stream()
+                .map(TimelinePoint::oldestUndeliveredSeconds)
+                .gather(Gatherers.windowSliding(OVERDUE_POINT_COUNT))
+                .anyMatch(ages -> ages.getLast() > MAX_UNDELIVERED_SECONDS
+                        && Collections.min(ages) > MAX_UNDELIVERED_SECONDS / 2);
     }
 
     private void checkGoodput(Report report, double peak) {

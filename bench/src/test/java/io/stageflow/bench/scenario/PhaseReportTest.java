@@ -26,6 +26,15 @@ class PhaseReportTest {
     private final Report report = Report.createEmpty("surge", List.of(0));
     private final Map<Counter, Long> counts =
             new EnumMap<>(Map.of(Counter.OFFERED, 3_000_000L, Counter.HEALTHY_ANSWERED, 3_000_000L));
+    private IntToDoubleFunction oldestSecondsBySecond = _ -> 0;
+
+    /** The last case is a node that resumes after a long pause. */
+    @ParameterizedTest
+    @CsvSource({"0, 30, PASSED", "0, 31, FAILED", "60, 61, PASSED"})
+    void limitsTheAgeOfTheOldestUndeliveredMessage(int firstSecond, int lastSecond, Verdict expected) {
+        oldestSecondsBySecond = second -> second >= firstSecond && second <= lastSecond ? second : 0;
+        assertThat(computeVerdict(createReport(_ -> 1_000, GoodputRule.NONE))).isEqualTo(expected);
+    }
 
     @Test
     void failsOnAnyMinuteBelowTheRequiredShare() {
@@ -92,7 +101,7 @@ class PhaseReportTest {
                         0,
                         0,
                         0,
-                        0,
+                        oldestSecondsBySecond.applyAsDouble(second),
                         0,
                         0,
                         0,

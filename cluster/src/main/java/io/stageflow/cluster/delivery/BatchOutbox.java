@@ -14,7 +14,7 @@ import java.util.function.BiConsumer;
  */
 final class BatchOutbox {
     /** A larger batch is sent alone. Requests stay on the transport's connection for small frames. */
-    private static final int MAX_REQUEST_SIZE_BYTES = 192 * 1024;
+    static final int MAX_REQUEST_SIZE_BYTES = 192 * 1024;
 
     final LingerPolicy linger = new LingerPolicy(0);
     private final EventLoop eventLoop;

@@ -14,6 +14,7 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.cluster.raft.RaftMethods;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.control.batch.LingerPolicy;
@@ -29,7 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 
 /**
  * Carries batches from writers to partitions, so that the requests and Raft operations of a node do not grow with the
@@ -54,6 +55,7 @@ public final class DeliveryForwarder {
 
     private final NodeEnvironment environment;
     final Membership membership;
+    private final Rpc rpc;
     private final RaftGroups groups;
     private final RecordPush recordPush;
     final RetryBudget retryBudget;
@@ -68,6 +70,8 @@ public final class DeliveryForwarder {
 
     /** The batches behind this node's one outstanding operation for a partition that it does not lead. */
     private final Map<Integer, List<PendingBatch>> waitingBatchesByPartitionId = new HashMap<>();
+
+    private final Map<Integer, ProposalQueue> proposalQueuesByPartitionId = new HashMap<>();
 
     /** A partition that commits more slowly than the timeout gets only duplicates, so each failure doubles that. */
     private final Map<Integer, Integer> failureCountsByPartitionId = new HashMap<>();
@@ -86,6 +90,7 @@ public final class DeliveryForwarder {
         this.recordPush = recordPush;
         this.environment = environment;
         this.membership = membership;
+        this.rpc = rpc;
         this.groups = groups;
         EventLoop eventLoop = environment.getEventLoop();
         retryBudget = rpc.getRetryBudget();
@@ -152,13 +157,13 @@ public final class DeliveryForwarder {
         return leaderOutbox.linger.getMaxDelayNanos() + partitionOutbox.linger.getMaxDelayNanos();
     }
 
-    private void forwardToLeader(PendingBatch batch) {
+    void forwardToLeader(PendingBatch batch) {
         int partitionId = batch.getPartitionId();
         int leaderId = channel.getLeaderId(partitionId);
         if (groups.isLocalLeader(partitionId) || leaderlessPartitionIds.get(partitionId) || isAvoided(leaderId)) {
             mergeBatch(batch);
         } else {
-            leaderOutbox.addBatch(leaderId, batch.withFailureListener(() -> leaderlessPartitionIds.set(partitionId)));
+            leaderOutbox.addBatch(leaderId, batch.withFailureListener(() -> markLeaderless(partitionId, leaderId)));
         }
     }
 
@@ -198,41 +203,94 @@ public final class DeliveryForwarder {
     }
 
     private void replicateBatches(int partitionId, List<PendingBatch> batches) {
+        if (groups.isLocalLeader(partitionId)) {
+            ProposalQueue queue = proposalQueuesByPartitionId.computeIfAbsent(partitionId, _ -> new ProposalQueue());
+            queue.addBatches(
+                    batches,
+                    hasHealthyFollower(partitionId),
+                    environment.getEventLoop().getNanoTime());
+            proposeBatches(partitionId, queue);
+            return;
+        }
         List<PendingBatch> waitingBatches = new ArrayList<>();
-        boolean isLeader = groups.isLocalLeader(partitionId);
-        List<PendingBatch> earlierBatches =
-                isLeader ? null : waitingBatchesByPartitionId.putIfAbsent(partitionId, waitingBatches);
+        List<PendingBatch> earlierBatches = waitingBatchesByPartitionId.putIfAbsent(partitionId, waitingBatches);
         if (earlierBatches != null) {
             earlierBatches.addAll(batches);
             return;
         }
+        submitOperation(partitionId, batches, 0, isApplied -> {
+            waitingBatchesByPartitionId.remove(partitionId);
+            releaseBatches(waitingBatches, isApplied);
+            if (!isApplied) {
+                // One member per failure, so that an unavailable partition gets few requests.
+                List<Integer> memberIds =
+                        membership.getMap().getGroupCopyset(partitionId).nodeIds();
+                confirmLeader(
+                        partitionId,
+                        memberIds.get(failureCountsByPartitionId.getOrDefault(partitionId, 0) % memberIds.size()));
+            }
+        });
+    }
+
+    private boolean hasHealthyFollower(int partitionId) {
+        return membership.getMap().getGroupCopyset(partitionId).nodeIds().stream()
+                .anyMatch(nodeId -> nodeId != environment.getNodeId()
+                        && !membership.getPeerHealth().isAvoided(nodeId));
+    }
+
+    private void proposeBatches(int partitionId, ProposalQueue queue) {
+        EventLoop eventLoop = environment.getEventLoop();
+        while (true) {
+            ProposalQueue.Proposal proposal = queue.startProposal(eventLoop.getNanoTime());
+            if (proposal == null) {
+                return;
+            }
+            submitOperation(partitionId, proposal.batches(), queue.getLastLatencyNanos(), isApplied -> {
+                queue.endProposal(proposal, eventLoop.getNanoTime());
+                if (groups.isLocalLeader(partitionId)) {
+                    proposeBatches(partitionId, queue);
+                } else {
+                    releaseBatches(queue.removeWaitingBatches(), isApplied);
+                }
+            });
+        }
+    }
+
+    /** Ends the wait of {@code batches} for an operation on a partition that this node does not lead. */
+    private void releaseBatches(List<PendingBatch> batches, boolean isLeaderKnown) {
+        batches.forEach(
+                isLeaderKnown
+                        ? this::forwardToLeader
+                        : batch -> batch.onOutcome().accept(BatchOutcome.BATCH_FAILED));
+    }
+
+    /** {@code onEnd} gets whether the operation was applied, before its batches get their outcomes. */
+    private void submitOperation(
+            int partitionId, List<PendingBatch> batches, long expectedNanos, Consumer<Boolean> onEnd) {
         MergedBatches.Builder merged = MergedBatches.newBuilder();
         for (PendingBatch batch : batches) {
             merged.addBatches(batch.batch().getBatch());
         }
         operationCount++;
         // A leader that cannot commit steps down by itself within twice the timeout.
-        int failureCount = Math.max(isLeader ? 1 : 0, failureCountsByPartitionId.getOrDefault(partitionId, 0));
-        Duration timeout = Duration.ofNanos(ControlSettings.BACKGROUND_RETRY.getTimeoutNanos(0, failureCount));
+        int failureCount = Math.max(
+                groups.isLocalLeader(partitionId) ? 1 : 0, failureCountsByPartitionId.getOrDefault(partitionId, 0));
+        Duration timeout = Duration.ofNanos(
+                ControlSettings.BACKGROUND_RETRY.getTimeoutNanos((double) expectedNanos, failureCount));
         Futures.handleResult(
                 environment,
                 groups.replicate(
-                                partitionId,
-                                PartitionOperation.newBuilder()
-                                        .setDeliveries(merged)
-                                        .setFormatVersion(membership.getMap().formatVersion())
-                                        .build()
-                                        .toByteArray(),
-                                timeout)
-                        .whenComplete((_, _) -> {
-                            if (!isLeader) {
-                                waitingBatchesByPartitionId.remove(partitionId);
-                            }
-                        }),
+                        partitionId,
+                        PartitionOperation.newBuilder()
+                                .setDeliveries(merged)
+                                .setFormatVersion(membership.getMap().formatVersion())
+                                .build()
+                                .toByteArray(),
+                        timeout),
                 result -> {
                     failureCountsByPartitionId.put(partitionId, failureCount / 2);
                     leaderlessPartitionIds.clear(partitionId);
-                    waitingBatches.forEach(this::forwardToLeader);
+                    onEnd.accept(true);
                     BatchOutcomes outcomes = Codec.decodeTrusted(BatchOutcomes::parseFrom, result);
                     for (int index = 0; index < batches.size(); index++) {
                         batches.get(index).onOutcome().accept(outcomes.getOutcomes(index));
@@ -240,9 +298,39 @@ public final class DeliveryForwarder {
                 },
                 _ -> {
                     failureCountsByPartitionId.put(partitionId, failureCount + 1);
-                    Stream.concat(batches.stream(), waitingBatches.stream())
-                            .forEach(batch -> batch.onOutcome().accept(BatchOutcome.BATCH_FAILED));
+                    onEnd.accept(false);
+                    batches.forEach(batch -> batch.onOutcome().accept(BatchOutcome.BATCH_FAILED));
                 });
+    }
+
+    /** A leader also fails a batch for which it has no memory. */
+    private void markLeaderless(int partitionId, int failedLeaderId) {
+        if (!leaderlessPartitionIds.get(partitionId)) {
+            leaderlessPartitionIds.set(partitionId);
+            confirmLeader(partitionId, failedLeaderId);
+        }
+    }
+
+    /**
+     * Sends the partition's next batches to {@code nodeId} if it answers that it leads. Otherwise only a commit would
+     * end the lookup, and a slow partition would get a duplicate from this node after every timeout.
+     */
+    private void confirmLeader(int partitionId, int nodeId) {
+        Futures.handleResult(
+                environment,
+                rpc.call(
+                        nodeId,
+                        RaftMethods.FIND_LEADER,
+                        RaftMethods.createRequest(partitionId, List.of()),
+                        ControlSettings.BACKGROUND_RETRY.minTimeout()),
+                response -> {
+                    if (response.message().hasLeaderId() && response.message().getLeaderId() == nodeId) {
+                        groups.recordLeader(
+                                partitionId, nodeId, response.message().getTerm());
+                        leaderlessPartitionIds.clear(partitionId);
+                    }
+                },
+                _ -> {});
     }
 
     /** The probe is empty, so a relay that is still down delays no delivery. */

@@ -16,6 +16,7 @@ import io.stageflow.cluster.membership.Partitioning;
 import io.stageflow.cluster.partition.PartitionLayout;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -87,6 +89,7 @@ public final class DeliveryRouter {
         }
     }
 
+    private final NodeEnvironment environment;
     private final EventLoop eventLoop;
     private final Membership membership;
     private final DeliveryForwarder forwarder;
@@ -94,6 +97,9 @@ public final class DeliveryRouter {
     private final Set<PartitionQueue> nonEmptyQueues = new LinkedHashSet<>();
     private final Set<PartitionQueue> lingeringQueues = new LinkedHashSet<>();
     private final Set<PartitionQueue> urgentQueues = new LinkedHashSet<>();
+
+    /** The queues whose {@link DeliveryWindow} is limited. They may be empty. */
+    private final Set<PartitionQueue> limitedQueues = new LinkedHashSet<>();
 
     /** The newest floor of each node, by the count of floors that had been announced when it was. */
     private final TreeMap<Integer, StreamKey> floors = new TreeMap<>();
@@ -105,6 +111,7 @@ public final class DeliveryRouter {
     private boolean isRoundScheduled;
 
     public DeliveryRouter(NodeEnvironment environment, Membership membership, DeliveryForwarder forwarder) {
+        this.environment = environment;
         this.eventLoop = environment.getEventLoop();
         this.membership = membership;
         this.forwarder = forwarder;
@@ -197,6 +204,25 @@ public final class DeliveryRouter {
         return latenessNanosByPartition.containsKey(partitionId);
     }
 
+    /** Fails if an empty batch is late. Unlike an operation, it waits behind the batches of all writers. */
+    public CompletableFuture<Void> probeLeaderQueue(int partitionId) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        RoutedBatch batch = RoutedBatch.newBuilder()
+                .setPartitionId(partitionId)
+                .setIsUrgent(true)
+                .build();
+        forwarder.forwardToLeader(new PendingBatch(batch, outcome -> {
+            if (outcome != BatchOutcome.BATCH_FAILED) {
+                result.complete(null);
+            }
+        }));
+        eventLoop.schedule(
+                SLOW_PARTITION_AGE_NANOS,
+                () -> result.completeExceptionally(
+                        new UnavailableException("deliveries queue at the leader of partitionId=" + partitionId)));
+        return result;
+    }
+
     /** Returns up to {@code maxCount} partitions to which this node's deliveries make no progress. */
     public List<Integer> listStalledPartitions(int maxCount) {
         long nowNanos = eventLoop.getNanoTime();
@@ -207,7 +233,10 @@ public final class DeliveryRouter {
                 .toList();
     }
 
-    /** Marks the partitions whose oldest delivery is late, or that hold more than {@code maxQueuedCount} deliveries. */
+    /**
+     * Marks the partitions whose oldest delivery is late, whose window is full, or that hold more than
+     * {@code maxQueuedCount} deliveries.
+     */
     public void updateBehindPartitions(int maxQueuedCount) {
         long nowNanos = eventLoop.getNanoTime();
         Map<Integer, Long> latenessNanos = new HashMap<>();
@@ -218,6 +247,12 @@ public final class DeliveryRouter {
                     : queue.getOldestAgeNanos(nowNanos) - maxAgeNanos;
             if (excessNanos > 0) {
                 latenessNanos.put(queue.partitionId, excessNanos);
+            }
+        }
+        limitedQueues.removeIf(queue -> queue.isReplaced || !queue.window.isLimited(nowNanos));
+        for (PartitionQueue queue : limitedQueues) {
+            if (queue.window.isFull(nowNanos, getQueueingNanos(queue, nowNanos), queue.getReadyCount())) {
+                latenessNanos.put(queue.partitionId, Long.MAX_VALUE);
             }
         }
         latenessNanosByPartition = latenessNanos;
@@ -310,6 +345,7 @@ public final class DeliveryRouter {
                 case BATCH_APPLIED, BATCH_APPLIED_WITH_DUPLICATES -> {
                     queue.failureCount = 0;
                     queue.appliedFloorCount = floorCount;
+                    updateWindow(queue);
                     queue.completeEntries(
                             entryCount, outcome == BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES, eventLoop.getNanoTime());
                     scheduleFlush(queue);
@@ -321,6 +357,20 @@ public final class DeliveryRouter {
             }
         };
         forwarder.submitBatch(new PendingBatch(routedBatch, onOutcome), queue.failureCount);
+    }
+
+    private void updateWindow(PartitionQueue queue) {
+        long nowNanos = eventLoop.getNanoTime();
+        queue.window.recordRequest(
+                nowNanos, getQueueingNanos(queue, nowNanos), queue.getReadyCount(), environment.getRandom());
+        if (queue.window.isLimited(nowNanos)) {
+            limitedQueues.add(queue);
+        }
+    }
+
+    /** Returns the age of the oldest delivery of {@code queue}, without linger and network time. */
+    private long getQueueingNanos(PartitionQueue queue, long nowNanos) {
+        return environment.getLoadMonitor().subtractDeliveryRoundTrips(queue.getOldestAgeNanos(nowNanos));
     }
 
     /** Names the partitions of {@code keys} that are behind, or else all of them, with their nodes. */

@@ -59,6 +59,7 @@ final class PartitionQueue {
     }
 
     final int partitionId;
+    final DeliveryWindow window = new DeliveryWindow();
 
     /** Whether the queue waits for a response or a backoff. */
     boolean isBusy;

@@ -176,12 +176,13 @@ public final class TakeoverCoordinator {
      */
     private CompletableFuture<Void> probePartition(int partitionId) {
         return Futures.runSequentially(
-                environment,
-                Collections.nCopies(PROBE_COUNT, PROBE_OPERATION),
-                operation -> context.router().isPartitionBehind(partitionId)
-                        ? CompletableFuture.failedFuture(
-                                new UnavailableException("partitionId=" + partitionId + " is behind for this node too"))
-                        : groups.replicate(partitionId, operation, PROBE_TIMEOUT));
+                        environment,
+                        Collections.nCopies(PROBE_COUNT, PROBE_OPERATION),
+                        operation -> context.router().isPartitionBehind(partitionId)
+                                ? CompletableFuture.failedFuture(new UnavailableException(
+                                        "partitionId=" + partitionId + " is behind for this node too"))
+                                : groups.replicate(partitionId, operation, PROBE_TIMEOUT))
+                .thenCompose(_ -> context.router().probeLeaderQueue(partitionId));
     }
 
     private void scheduleNextPass(Watch watch) {

@@ -65,6 +65,8 @@ final class LoadFixture {
     int entryNodeCount;
     int lastRequestId;
     boolean reusesSessions;
+    /** Runs on each replica that applies an item. */
+    Consumer<NodeEnvironment> onItemApplied = _ -> {};
 
     private final Map<Source<Integer>, SourceSession<Integer>> sessions = new HashMap<>();
 
@@ -90,7 +92,9 @@ final class LoadFixture {
         map = SimulatedCluster.createMap(nodeCount);
         cluster = new SimulatedCluster<>(1, nodeCount, environment -> {
             ClusterNode<Integer> node = new ClusterNode<>(
-                    environment, map, createGraph(isBlocking, requestId -> work.accept(environment, requestId)));
+                    environment,
+                    map,
+                    createGraph(environment, isBlocking, requestId -> work.accept(environment, requestId)));
             node.start();
             return node;
         });
@@ -151,7 +155,7 @@ final class LoadFixture {
         }
     }
 
-    private Graph<Integer> createGraph(boolean isBlocking, IntConsumer work) {
+    private Graph<Integer> createGraph(NodeEnvironment environment, boolean isBlocking, IntConsumer work) {
         StatelessStage<Integer, Integer> workStage = new StatelessStage<>() {
             @Override
             public Integer processItem(Integer requestId, Body body) {
@@ -174,6 +178,7 @@ final class LoadFixture {
                 .addKeyedStage("record", new KeyedStage<>() {
                     @Override
                     public void applyItem(KeyedState state, Integer item, BodyReference body) {
+                        onItemApplied.accept(environment);
                         if (item < 0) {
                             fallbackIds.add(-item);
                         }

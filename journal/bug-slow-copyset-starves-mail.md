@@ -1,0 +1,59 @@
+# Mail for a copyset with two slow members waited for the whole fault
+
+Found by the developers in a [bad day on 300 machines](three-hundred-machines.md#mail-that-waited-for-the-whole-fault) (KB2, KB30). The oldest message
+reached 600 s, and `bench` passed the run because it judged only the p99.
+
+## Reproduction
+
+Earlier simulations missed it, because applying a delivery cost no CPU and a record had a few dozen bytes. `SlowCopysetTest` gives records 400-byte
+keys, and lets two members apply a fixed number per second. A duplicate costs a quarter of that, which is an assumption. All nodes write through relays.
+
+## Cause
+
+| Step | Evidence, with 49 writers that offer 600/s to a partition that applies 40/s |
+|---|---|
+| The leader appended every batch at once, so the Raft log was the queue. An operation timed out after 6 to 24 s but stayed in the log, and its writers sent it again | 16,664 duplicates in 260 s, for about 6,000 deliveries |
+| Which writers saw a success was chance | A healthy writer's oldest request was as old as the fault throughout. The longest time to a first application was 101 s, so a part of the reported age is mail that was in the mailbox without its writer knowing |
+| After one failure, a relay sent its batches as operations of its own, with shorter timeouts, until one committed | By reading, and in a trace of the retries |
+| A writer whose queue had emptied admitted seconds of mail again, as did all others | With 100 writers and small records, 1,000 to 1,600 requests queued about once a minute |
+| A holder's empty probe could commit promptly, so it took over a waiting writer and repeated its queue | Full batches from healthy holders in the trace |
+
+Wrong guesses: the memory share of `HopChannel` is not needed, since these runs stay below it. Good senders are refused at most 4.5 s after the others.
+
+## Fix
+
+- `ProposalQueue` keeps the queue at the leader, in arrival order and without a timeout.
+- After a failure, a relay asks a member whether it leads, and returns to the ordinary hop if it does.
+- `DeliveryWindow` is a congestion window per writer and partition, which outlasts the writer's queue.
+- A holder's probe also passes the leader's queue.
+- `bench` fails a phase in which the oldest undelivered message exceeds 30 s.
+
+Oldest undelivered request on any node, in seconds, sampled every 10 s. One seed each.
+
+| Writers | Offered; applied per second | Length, s | Before | After |
+|---|---|---|---|---|
+| 9 | 100; 20 | 100 | 52 | 15 |
+| 12 | 100; 20 | 100 | 75 | 20 |
+| 16 | 100; 20 | 100 | 90 | 29 |
+| 25 | 200; 40 | 150 | 80 | 22 |
+| 49 | 600; 40 | 200 | 200 | 74 at the onset, and at most 21 from 110 s |
+
+`SlowCopysetTest.admitsOnlyWhatThePartitionAppliesWithinThirtySeconds` failed with 49 s before the fix, and `PhaseReportTest` with a pass verdict.
+
+| Failed attempt | Outcome |
+|---|---|
+| The window alone | Still 200 s: a writer that never sees a success learns nothing |
+| A limit at the leader from each commit's latency | A follower acknowledges an entry before it applies it. Commits of 1 ms doubled the limit eight times in a row, and the next ones timed out |
+| A window only after two slow requests in a row | A retry carries the whole queue, so many writers had only one |
+
+## What remains: the onset (KB30)
+
+Writers accept a partition's mail for 3.4 s after it stops answering, so that an election refuses nothing. At 15 times its new capacity, that is 50 s
+of work before any writer can tell a slow partition from an election. No order of service shortens it. `appliesTheRequestsOfTheOnsetWithinThirtySeconds` is the
+expected failure. Untried: refusing IMAP logins on a starved node, whose sessions took 1.4% of a core beside the event loop's 1.9%.
+
+## Cost
+
+No format or message changes. After a commit of over 2 s, a partition has 32 KiB in flight, and more than 256 KiB again after 15 s. A partition that was overloaded
+for long can be refused by some writers for about a minute after it recovers, which is four pauses. One outage causes no pause
+(`refusesNothingOnceAnOutageHasEnded`).

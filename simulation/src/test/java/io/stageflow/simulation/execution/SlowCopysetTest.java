@@ -1,0 +1,103 @@
+package io.stageflow.simulation.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.simulation.SimulatedProcess;
+import io.stageflow.testsupport.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** All nodes send to one partition through relays, while two of its members lack the CPU to apply that load. */
+class SlowCopysetTest {
+    private static final int SLOW_APPLY_RATE = 20;
+    private static final int CPU_SLOWDOWN = 100;
+    private static final long APPLY_NANOS = 1_000_000_000 / SLOW_APPLY_RATE / CPU_SLOWDOWN;
+
+    /** Gives a delivery the size of a mailbox record. */
+    private static final String KEY_PREFIX = "k".repeat(400);
+
+    private final LoadFixture fixture = new LoadFixture(9, false, (_, _) -> {});
+    private final int partitionId = fixture.map.findPartitionId("key");
+
+    SlowCopysetTest() {
+        fixture.cluster
+                .listRunningNodes()
+                .forEach(node -> node.getDeliveryForwarder().setMinRelayNodeCount(0));
+        List<String> keys = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> KEY_PREFIX + index)
+                .filter(key -> fixture.map.findPartitionId(key) == partitionId)
+                .limit(100)
+                .toList();
+        fixture.keys = () -> keys.get(fixture.simulation.getRandom().nextInt(keys.size()));
+    }
+
+    @Test
+    void admitsOnlyWhatThePartitionAppliesWithinThirtySeconds() {
+        int requestRate = 5 * SLOW_APPLY_RATE;
+        List<Integer> slowNodeIds = slowDownTwoMembers(requestRate);
+        assertThat(measureOldestSeconds(requestRate, 60)).isLessThan(30);
+        assertThat(fixture.runLoad(requestRate, 20).goodput).isGreaterThan(SLOW_APPLY_RATE / 2.0);
+
+        slowNodeIds.forEach(nodeId -> fixture.cluster.getMachine(nodeId).setCpuSlowdown(1));
+        fixture.runLoad(requestRate, 10);
+        assertThat(fixture.runLoad(requestRate, 2).getAdmittedShare(_ -> true)).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB30", message = "oldest request of the onset")
+    void appliesTheRequestsOfTheOnsetWithinThirtySeconds() {
+        int requestRate = 15 * SLOW_APPLY_RATE;
+        slowDownTwoMembers(requestRate);
+        assertThat(measureOldestSeconds(requestRate, 33))
+                .as("oldest request of the onset")
+                .isLessThan(30);
+    }
+
+    @Test
+    void refusesNothingOnceAnOutageHasEnded() {
+        List<Integer> pausedNodeIds = listTwoMembers();
+        pausedNodeIds.forEach(nodeId -> fixture.cluster.getMachine(nodeId).pause());
+        fixture.runLoad(5, 20);
+        pausedNodeIds.forEach(nodeId -> fixture.cluster.getMachine(nodeId).resume());
+        fixture.simulation.advanceTime(Duration.ofSeconds(5));
+        assertThat(fixture.runLoad(300, 2).getAdmittedShare(_ -> true)).isEqualTo(1);
+    }
+
+    private List<Integer> listTwoMembers() {
+        return fixture.map.getGroupCopyset(partitionId).nodeIds().subList(0, 2);
+    }
+
+    private List<Integer> slowDownTwoMembers(int requestRate) {
+        fixture.runLoad(requestRate, 3);
+        List<Integer> slowNodeIds = listTwoMembers();
+        fixture.onItemApplied = environment -> SimulatedProcess.consumeCpu(
+                environment, slowNodeIds.contains(environment.getNodeId()) ? APPLY_NANOS : 0);
+        for (int nodeId : slowNodeIds) {
+            fixture.cluster.getMachine(nodeId).setCpuSlowdown(CPU_SLOWDOWN);
+            chargeDuplicates(fixture.cluster.getMachine(nodeId).getProcess(), 0);
+        }
+        return slowNodeIds;
+    }
+
+    /** A duplicate never reaches the stage, but is received, logged and parsed. It costs a quarter of a delivery. */
+    private static void chargeDuplicates(SimulatedProcess process, long chargedCount) {
+        process.schedule(Duration.ofMillis(100).toNanos(), () -> {
+            long duplicateCount = (long) process.sumMetric("keyed_duplicate_items");
+            SimulatedProcess.consumeCpu(process, (duplicateCount - chargedCount) * APPLY_NANOS / 4);
+            chargeDuplicates(process, duplicateCount);
+        });
+    }
+
+    private double measureOldestSeconds(int requestRate, int durationSeconds) {
+        double oldestSeconds = 0;
+        for (int second = 0; second < durationSeconds; second++) {
+            fixture.runLoad(requestRate, 1);
+            oldestSeconds = fixture.cluster
+                    .readMetric("source_oldest_undelivered_seconds")
+                    .reduce(oldestSeconds, Math::max);
+        }
+        return oldestSeconds;
+    }
+}
