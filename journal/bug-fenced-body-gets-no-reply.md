@@ -10,6 +10,9 @@ message, and the sender's retry delivered it again.
 **Fix.** It waits up to 5 s, and acknowledges the request once the checkpoint covers it. The record then has two copies and is applied.
 A scan no longer adds the dead records of a closed stream to the checkpoint, since the sweep also releases records that were never delivered.
 
+**A regression.** The first form acknowledged within the predecessor's callbacks, so a pipelined client saw two acknowledgments in reverse order (I2).
+A large simulation run found it. Each now has a task of its own, and the test pipelines two requests.
+
 **Still open.** A record that the checkpoint does not cover in that time gets no reply. Usually the stream was closed without it, and the retry is the only delivery.
 
 - 451 would be wrong (I3). The record is on a disk, where a slower takeover or a replay can find and deliver it.

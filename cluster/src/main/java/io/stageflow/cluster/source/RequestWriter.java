@@ -231,8 +231,11 @@ final class RequestWriter {
             } else if (log.isCheckpointed(request.messageId)) {
                 request.markAcknowledged();
                 request.markProcessed(0);
-                commit.acknowledgment().complete(request.messageId.toString());
-                resequencer.skipRequest(request);
+                // As for any acknowledgment, a task of its own keeps the session's order (I2).
+                environment.getEventLoop().execute(() -> {
+                    commit.acknowledgment().complete(request.messageId.toString());
+                    resequencer.skipRequest(request);
+                });
             } else {
                 environment
                         .getEventLoop()

@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -106,18 +107,23 @@ class StreamChangeTest {
         StageCluster cluster = new StageCluster(3);
         SourceSession<Integer> session = cluster.openSession(0);
         List.of(1, 2).forEach(nodeId -> cluster.machines.getMachine(nodeId).setDiskStalled(true));
-        CompletableFuture<String> commit = cluster.startUpload(session).commit(List.of("key"), 1);
+        List<Integer> acknowledgedIds = new ArrayList<>();
+        for (int requestId : List.of(1, 2)) {
+            var _ = cluster.startUpload(session)
+                    .commit(List.of("key"), requestId)
+                    .thenRun(() -> acknowledgedIds.add(requestId));
+        }
         cluster.simulation.advanceTime(Duration.ofMillis(10));
         StreamId streamId = getStream(cluster, 0);
         cluster.startCall(0, node -> node.getLog().getRecovery().fenceAndScanStream(streamId));
         cluster.simulation.advanceTime(Duration.ofSeconds(1));
         List.of(1, 2).forEach(nodeId -> cluster.machines.getMachine(nodeId).setDiskStalled(false));
 
-        assertThat(awaitFailure(cluster, commit)).isEmpty();
-        cluster.simulation.advanceTime(Duration.ofSeconds(1));
-        cluster.sendRequest(session, 2);
-        cluster.awaitItemCount(2);
-        assertThat(cluster.appliedItems).containsExactly(1, 2);
+        cluster.simulation.advanceTime(Duration.ofSeconds(6));
+        assertThat(acknowledgedIds).containsExactly(1, 2);
+        cluster.sendRequest(session, 3);
+        cluster.awaitItemCount(3);
+        assertThat(cluster.appliedItems).containsExactly(1, 2, 3);
     }
 
     @Test
