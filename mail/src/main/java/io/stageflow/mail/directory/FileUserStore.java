@@ -84,6 +84,7 @@ public final class FileUserStore implements UserStore {
 
     @Override
     public void startStore(AccountRegistry registry, Metrics metrics) {
+        registry.openLocalNames(indexFile.resolveSibling(indexFile.getFileName() + ".names"));
         accounts = new FileAccounts(registry);
         metrics.registerGauge(
                 "directory_entries", "Users and aliases in the user file", () -> (double) getEntryCount());

@@ -8,6 +8,7 @@ import io.stageflow.mail.mailbox.UidValidityFloor;
 import io.stageflow.mail.proto.AddressHistory;
 import io.stageflow.mail.proto.Assignment;
 import io.stageflow.mail.proto.RegistryRoot;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -39,6 +40,13 @@ public final class AccountRegistry {
     public AccountRegistry(KeyedClient client, LongSupplier nanoClock) {
         this.client = client;
         this.recordedNames = new RecordedNames(client, nanoClock);
+    }
+
+    /**
+     * Keeps in {@code file} which addresses have a history, so that its loss is noticed. Must precede the first read.
+     */
+    public void openLocalNames(Path file) {
+        recordedNames.openLocalCopy(file);
     }
 
     /** Makes the changes that other nodes have recorded visible to lookups on this node. */

@@ -1,5 +1,6 @@
 package io.stageflow.mail.registry;
 
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import io.stageflow.mail.proto.Assignment;
 import java.util.HashSet;
@@ -134,6 +135,16 @@ public record FileAccounts(AccountRegistry registry) {
 
     /** Records that the version at {@code position} lacks {@code users}, which are those of the previous version. */
     public void recordRemovals(List<User> users, VersionPosition position) {
+        // After a loss, a listed name without a history would count as lost.
+        AccountRegistry.runConcurrently(users, user -> {
+            if (registry.getRegister(user.address()).readLossGeneration() > 0) {
+                updateAccounts(user.address(), accounts -> {
+                    if (accounts.history().isEmpty()) {
+                        accounts.history().add(accounts.getLastAccount());
+                    }
+                });
+            }
+        });
         registry.recordedNames.addNames(users.stream().map(User::address).toList());
         AccountRegistry.runConcurrently(
                 users, user -> updateAccounts(user.address(), accounts -> removeUser(accounts, user, position)));
@@ -168,7 +179,7 @@ public record FileAccounts(AccountRegistry registry) {
         Optional<Assignment> identifiedAccount = Optional.ofNullable(formerUser)
                 .flatMap(former -> readAccounts(former.address())
                         .findAccount(former)
-                        .filter(account -> !account.getMailbox().equals(createDeferralKey(former))));
+                        .filter(account -> !account.getMailbox().equals(createDeferralKey(former.address()))));
         if (formerUser != null && identifiedAccount.isEmpty()) {
             deferAddition(user, readAccounts(formerUser.address()).getLastChangeEpoch());
         }
@@ -180,7 +191,7 @@ public record FileAccounts(AccountRegistry registry) {
         Optional<String> renamedMailbox = formerAccount.map(Assignment::getMailbox);
         AddressAccounts newAccounts = updateAccounts(user.address(), accounts -> {
             boolean isDeferredRename = renamedMailbox.isPresent()
-                    && accounts.getLastAccount().getMailbox().equals(createDeferralKey(user));
+                    && accounts.getLastAccount().getMailbox().equals(createDeferralKey(user.address()));
             if (!isDeferredRename && !user.position().includesChange(accounts.getLastChangeEpoch())) {
                 return;
             }
@@ -222,18 +233,21 @@ public record FileAccounts(AccountRegistry registry) {
                     && (accounts.history().isEmpty()
                             ? registry.countMessages(user.address()) == 0
                             : accounts.isRemoved())) {
-                accounts.history()
-                        .add(Assignment.newBuilder()
-                                .setMailbox(createDeferralKey(user))
-                                .setRemovalEpoch(changeEpoch)
-                                .setIsSuperseded(true)
-                                .build());
+                accounts.history().add(createPlaceholder(user.address(), changeEpoch));
             }
         });
     }
 
-    private static String createDeferralKey(User user) {
-        return AccountRegistry.createMailboxKey(user.address(), "deferred");
+    private static Assignment createPlaceholder(String address, long removalEpoch) {
+        return Assignment.newBuilder()
+                .setMailbox(createDeferralKey(address))
+                .setRemovalEpoch(removalEpoch)
+                .setIsSuperseded(true)
+                .build();
+    }
+
+    private static String createDeferralKey(String address) {
+        return AccountRegistry.createMailboxKey(address, "deferred");
     }
 
     /**
@@ -384,10 +398,28 @@ public record FileAccounts(AccountRegistry registry) {
         return updateAccounts(address, _ -> {});
     }
 
+    /**
+     * A history that a double loss has removed appears as a placeholder that no version includes, until an attach or
+     * detach.
+     */
     private AddressAccounts updateAccounts(String address, Consumer<AddressAccounts> change) {
-        return new AddressAccounts(
-                address,
-                registry.updateHistory(address, history -> change.accept(new AddressAccounts(address, history))));
+        boolean isListed = registry.recordedNames.containsName(address);
+        List<Assignment> view = new ArrayList<>();
+        registry.updateHistory(address, history -> {
+            List<Assignment> initialView = history.isEmpty()
+                            && isListed
+                            && registry.getRegister(address).readLossGeneration() > 0
+                    ? List.of(createPlaceholder(address, Long.MAX_VALUE))
+                    : history;
+            view.clear();
+            view.addAll(initialView);
+            change.accept(new AddressAccounts(address, view));
+            if (!view.equals(initialView)) {
+                history.clear();
+                history.addAll(view);
+            }
+        });
+        return new AddressAccounts(address, view);
     }
 
     private static String createKey(AddressAccounts accounts, User user) {

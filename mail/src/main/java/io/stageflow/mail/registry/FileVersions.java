@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record FileVersions(AccountRegistry registry) {
     private static final int MAX_VERSION_COUNT = 1000;
+    private static final long EPOCHS_PER_LOSS_GENERATION = 1L << 32;
 
     /**
      * Returns the position of a version that this node has recorded with {@code storedEpoch}. The registry lacks it if
      * an earlier release recorded it, or if it is older than the retained versions.
      */
     public VersionPosition locateStoredVersion(long digest, long storedEpoch) {
+        skipLostEpochs();
         VersionGraph graph = createGraph(registry.updateRoot(root -> {
             Optional<FileVersion> stored = findStoredVersion(createGraph(root.build()), digest, storedEpoch);
             long baseEpoch = Math.min(storedEpoch, root.getEpoch());
@@ -43,6 +45,7 @@ public record FileVersions(AccountRegistry registry) {
         if (previous != null && previous.digest == digest) {
             return Optional.of(previous);
         }
+        skipLostEpochs();
         VersionGraph graph = createGraph(registry.updateRoot(root -> {
             VersionGraph current = createGraph(root.build());
             if (findNextVersion(current, digest, previous).isPresent()) {
@@ -111,6 +114,14 @@ public record FileVersions(AccountRegistry registry) {
                 .reduce((_, later) -> later)
                 .map(version -> new VersionPosition(graph, version, position))
                 .orElse(position);
+    }
+
+    /** The histories of addresses may have epochs that a double loss has removed from the root. */
+    private void skipLostEpochs() {
+        long minEpoch = registry.getRegister("").readLossGeneration() * EPOCHS_PER_LOSS_GENERATION;
+        if (minEpoch > 0) {
+            registry.updateRoot(root -> root.setEpoch(Math.max(root.getEpoch(), minEpoch)));
+        }
     }
 
     /** Of several versions with one content, the oldest is the one whose differences undo no later change. */

@@ -133,6 +133,11 @@ public final class LdapAccounts {
         String address = mayOwnStoredMail && user.addresses().size() > 1
                 ? findAddressWithMail(user).orElse(user.addresses().getFirst())
                 : user.addresses().getFirst();
+        String ownMailbox = AccountRegistry.createMailboxKey(address, user.entryId());
+        // Such mail outlasts an assignment that a double loss has removed.
+        boolean hasOwnMail = mayOwnStoredMail
+                && registry.getRegister(address).readLossGeneration() > 0
+                && registry.countMessages(ownMailbox) > 0;
         List<Assignment> newHistory = registry.updateHistory(address, history -> {
             if (findMailbox(history, user).isEmpty()) {
                 history.add(createAssignment(
@@ -140,7 +145,8 @@ public final class LdapAccounts {
                         findUnownedMailbox(address, history)
                                 .filter(mailbox ->
                                         mayOwnStoredMail || (history.isEmpty() && registry.countMessages(mailbox) == 0))
-                                .orElseGet(() -> AccountRegistry.createMailboxKey(address, user.entryId()))));
+                                .filter(_ -> !hasOwnMail)
+                                .orElse(ownMailbox)));
             }
         });
         return findMailbox(newHistory, user).orElseThrow();

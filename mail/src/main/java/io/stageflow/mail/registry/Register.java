@@ -17,6 +17,12 @@ record Register(KeyedClient client, String name, int index) {
                 client.runStaleQuery(getKey(), RegistryStage.encodeIndex(index)).join());
     }
 
+    /** Returns a positive number if this register's partition may have lost updates. */
+    long readLossGeneration() {
+        ByteString value = new Register(client, name, RegistryStage.LOSS_GENERATION_INDEX).readValue();
+        return value.isEmpty() ? 0 : value.asReadOnlyByteBuffer().getLong();
+    }
+
     /** Applies {@code change} atomically and returns the new value. An unchanged value is not written. */
     ByteString updateValue(UnaryOperator<ByteString> change) {
         ByteString value = readValue();

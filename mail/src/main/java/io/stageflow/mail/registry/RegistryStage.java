@@ -13,6 +13,8 @@ import java.util.Objects;
 /** Serves the registry's keys, and passes all other keys to {@code mailboxStage}. */
 public record RegistryStage<I>(KeyedStage<I> mailboxStage) implements KeyedStage<I> {
     static final String KEY_PREFIX = "Registry:";
+    /** A read-only register with the loss generation of the key's partition. Earlier releases return it empty. */
+    static final int LOSS_GENERATION_INDEX = -1;
 
     @Override
     public int getVersion() {
@@ -56,6 +58,11 @@ public record RegistryStage<I>(KeyedStage<I> mailboxStage) implements KeyedStage
     /** The query for a register is its encoded index. */
     @Override
     public byte[] runQuery(KeyedView state, byte[] query) {
+        if (state.getKey().startsWith(KEY_PREFIX) && Arrays.equals(query, encodeIndex(LOSS_GENERATION_INDEX))) {
+            return ByteBuffer.allocate(Long.BYTES)
+                    .putLong(state.getLossGeneration())
+                    .array();
+        }
         return state.getKey().startsWith(KEY_PREFIX)
                 ? Objects.requireNonNullElse(state.get(query), new byte[0])
                 : mailboxStage.runQuery(state, query);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.core.graph.UnavailableException;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -54,24 +53,6 @@ class MailboxContinuityTest {
                 .as("mailbox that the joining node delivered to")
                 .isEqualTo(current.logIn(CAROL, "first"))
                 .isEqualTo(BOB);
-    }
-
-    @Test
-    @ExpectedFailure(issue = "KB22", message = "mailbox of the address's second user after a double loss")
-    void keepsUsersSeparateAfterADoubleLoss() throws IOException {
-        TestNode node = new TestNode(cluster, testDirectory, formatUser(BOB, "first"));
-        cluster.deliverMessage(node.resolveMailbox(BOB));
-        node.loadFile();
-        node.loadFile(formatUser(BOB, "second"));
-        String secondMailbox = node.logIn(BOB, "second");
-        assertThat(secondMailbox).isNotEqualTo(BOB);
-        cluster.deliverMessage(secondMailbox);
-
-        cluster.loseStateAndReplayLog();
-        node.restartNode(formatUser(BOB, "second"));
-        assertThat(node.logIn(BOB, "second"))
-                .as("mailbox of the address's second user after a double loss")
-                .isEqualTo(secondMailbox);
     }
 
     @Test

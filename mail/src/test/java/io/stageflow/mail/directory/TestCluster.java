@@ -16,7 +16,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The replicated state that the directories of several nodes share. */
@@ -27,6 +29,7 @@ final class TestCluster implements KeyedClient, AutoCloseable {
     volatile boolean isUnavailable;
 
     private volatile InMemoryRuntime<Delivery> runtime = createRuntime();
+    private volatile Function<String, InMemoryRuntime<Delivery>> runtimeByKey = _ -> runtime;
     private final List<StoredDirectory> directories = new ArrayList<>();
 
     StoredDirectory startDirectory(UserStore store) {
@@ -48,6 +51,13 @@ final class TestCluster implements KeyedClient, AutoCloseable {
                 List.of(mailbox), Delivery.newBuilder().setBodySizeBytes(1).build(), new byte[1]);
     }
 
+    /** Discards the state of a partition that has only the keys that satisfy {@code isLost}. */
+    void loseKeys(Predicate<String> isLost) {
+        InMemoryRuntime<Delivery> replacement = createRuntime();
+        replacement.getKeyedClient().setLossGeneration(1);
+        runtimeByKey = key -> isLost.test(key) ? replacement : runtime;
+    }
+
     /** Discards the replicated state, as a double loss can, and replays the message log. */
     void loseStateAndReplayLog() {
         InMemoryRuntime<Delivery> replacement = createRuntime();
@@ -59,12 +69,12 @@ final class TestCluster implements KeyedClient, AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> executeCommand(String key, byte[] command) {
-        return accessKey(key, () -> runtime.getKeyedClient().executeCommand(key, command));
+        return accessKey(key, () -> runtimeByKey.apply(key).getKeyedClient().executeCommand(key, command));
     }
 
     @Override
     public CompletableFuture<byte[]> runQuery(String key, byte[] query) {
-        return accessKey(key, () -> runtime.getKeyedClient().runQuery(key, query));
+        return accessKey(key, () -> runtimeByKey.apply(key).getKeyedClient().runQuery(key, query));
     }
 
     @Override
