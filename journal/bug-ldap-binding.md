@@ -26,4 +26,4 @@ release has already given an empty mailbox keeps it, and needs `directory attach
 | An entry is renamed before the scan reads it | No fix is possible. The directory and the mailboxes are the same as if the entry had always had its new address, and the old one were a removed user's |
 | The ids of the entries change | No fix is possible. It is the same input as deleting and creating each entry, which must give empty mailboxes |
 | An entry is replaced before the scan | The new entry gets no mail, unless the server reports no `createTimestamp`. Without it, the input is that of an unchanged entry |
-| A user is added during the upgrade from release 0.1.0, at an address with old mail | Open. One node has the same input if it was down while the user was added, and must then keep the mail. Comparing the old indexes of all nodes could separate most cases, but would wait for nodes that are down. It was not built |
+| A user is added during the upgrade from release 0.1.0, at an address with old mail | Fixed. One node has the same input if it was down while the user was added, and must then keep the mail. So the user gets temporary errors until a node reports that it served this file under 0.1.0, or the operator attaches or detaches. If a node was outdated and the file also changes during the upgrade, the users that it lacked need an attach. Test: `UserFileAccountsTest.givesOlderMailToNoUserWhoIsAddedDuringTheUpgrade` |

@@ -118,7 +118,11 @@ final class UserFileVersion {
             Path file = version.temporaryFile;
             UserFileVersion previous = version.predecessor;
             if (file == null) {
-                version.publishPosition(versions.locateStoredVersion(version.getDigest(), version.index.getEpoch()));
+                VersionPosition stored = versions.locateStoredVersion(version.getDigest(), version.index.getEpoch());
+                if (!version.index.hasEpoch()) {
+                    versions.reportEarlierUse(stored);
+                }
+                version.publishPosition(stored);
             } else {
                 version.recordVersion(
                         registry,
@@ -231,7 +235,7 @@ final class UserFileVersion {
                                     formerUsers.merge(address, Optional.of(user), (_, _) -> Optional.empty())));
                     accounts.recordRemovals(users, newPosition);
                 });
-        // The users of the first version that the registry sees own the mail at their addresses.
+        // A user that an index of release 0.1.0 lacks may be in those of other nodes.
         boolean predatesRegistry = previous.hasEpoch() && previous.predatesRegistry();
         // Renames and hash changes determine whether a renamed account has a user, which prevents its restoration.
         formerUsers.values().removeIf(Optional::isEmpty);
@@ -264,7 +268,12 @@ final class UserFileVersion {
                                 .orElse(null),
                         false))
                 .gather(Gatherers.windowFixed(BATCH_SIZE))
-                .forEach(batch -> accounts.recordAdditions(batch, predatesRegistry));
+                .forEach(batch -> {
+                    if (!previous.hasEpoch()) {
+                        accounts.deferOlderMail(batch);
+                    }
+                    accounts.recordAdditions(batch, predatesRegistry);
+                });
     }
 
     /** A user was renamed if its address became an alias of one new user with the same password hash. */

@@ -1,8 +1,8 @@
 package io.stageflow.mail.registry;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import io.stageflow.mail.proto.Assignment;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -163,6 +163,23 @@ public record FileAccounts(AccountRegistry registry) {
                         || !hasDefaultMailbox(addition.user().address()))
                 .toList();
         AccountRegistry.runConcurrently(relevantAdditions, addition -> recordAddition(addition, predatesRegistry));
+    }
+
+    /**
+     * This node's last file before the registry lacked {@code additions}. Mail at their addresses is a former user's,
+     * unless this node was outdated, so lookups fail until another node reports that it had the same version.
+     */
+    public void deferOlderMail(List<Addition> additions) {
+        AccountRegistry.runConcurrently(
+                additions.stream().map(Addition::user).toList(),
+                user -> updateAccounts(user.address(), accounts -> {
+                    if (accounts.history().isEmpty() && registry.countMessages(user.address()) > 0) {
+                        accounts.history()
+                                .add(createPlaceholder(user.address(), Long.MAX_VALUE).toBuilder()
+                                        .setStartEpoch(user.position().getEpoch())
+                                        .build());
+                    }
+                }));
     }
 
     public void recordHashChanges(List<HashChange> changes) {
@@ -413,6 +430,7 @@ public record FileAccounts(AccountRegistry registry) {
                     : history;
             view.clear();
             view.addAll(initialView);
+            assignOlderMail(address, view);
             change.accept(new AddressAccounts(address, view));
             if (!view.equals(initialView)) {
                 history.clear();
@@ -420,6 +438,17 @@ public record FileAccounts(AccountRegistry registry) {
             }
         });
         return new AddressAccounts(address, view);
+    }
+
+    /** Ends {@link #deferOlderMail} if a node served the version with that user before the registry existed. */
+    private void assignOlderMail(String address, List<Assignment> history) {
+        if (history.size() == 1
+                && history.getFirst().getRemovalEpoch() == Long.MAX_VALUE
+                && registry.readRoot().getFileVersionsList().stream()
+                        .anyMatch(version -> version.getPredatesRegistry()
+                                && version.getEpoch() == history.getFirst().getStartEpoch())) {
+            history.set(0, Assignment.newBuilder().setMailbox(address).build());
+        }
     }
 
     private static String createKey(AddressAccounts accounts, User user) {

@@ -77,6 +77,13 @@ public record FileVersions(AccountRegistry registry) {
                 .map(version -> new VersionPosition(graph, version, previous));
     }
 
+    /** Records that this node served the version at {@code position} before the registry existed. */
+    public void reportEarlierUse(VersionPosition position) {
+        registry.updateRoot(root -> createGraph(root.build())
+                .findVersion(position.getEpoch())
+                .ifPresent(version -> getBuilder(root, version).setPredatesRegistry(true)));
+    }
+
     public long readEpoch() {
         return registry.readRoot().getEpoch();
     }

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.MailboxAssignments.Mailbox;
-import io.stageflow.testsupport.ExpectedFailure;
+import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.mail.registry.FileVersions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -178,16 +179,32 @@ class UserFileAccountsTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "KB40", message = "mailbox of a user who was added during the upgrade")
     void givesOlderMailToNoUserWhoIsAddedDuringTheUpgrade() throws IOException {
         cluster.deliverMessage(CAROL);
         TestNode node = new TestNode(cluster, testDirectory);
         node.wipeDisk();
         Files.write(node.indexFile, Base64.getDecoder().decode(VERSION_1_INDEX));
         node.restartNode(formatUser(CAROL, "first"));
+        assertThatThrownBy(() -> node.logIn(CAROL, "first")).hasCauseInstanceOf(UnavailableException.class);
+        cluster.createAssignments(node.directory).detachMailbox(CAROL);
         assertThat(node.logIn(CAROL, "first"))
                 .as("mailbox of a user who was added during the upgrade")
                 .isNotEqualTo(CAROL);
+    }
+
+    @Test
+    void keepsOlderMailWithAUserThatOnlyAnOutdatedNodeLacked() throws IOException {
+        cluster.deliverMessage(CAROL);
+        TestNode outdated = new TestNode(cluster, testDirectory);
+        outdated.wipeDisk();
+        Files.write(outdated.indexFile, Base64.getDecoder().decode(VERSION_1_INDEX));
+        outdated.restartNode(formatUser(CAROL, "first"));
+        // A node whose index of version 1 has this content reports the same.
+        FileVersions versions = new FileVersions(new AccountRegistry(cluster));
+        try (UserIndex index = UserIndex.openIndex(outdated.indexFile)) {
+            versions.reportEarlierUse(versions.locateStoredVersion(index.computeDigest(), 0));
+        }
+        assertThat(outdated.logIn(CAROL, "first")).isEqualTo(CAROL);
     }
 
     @Test
