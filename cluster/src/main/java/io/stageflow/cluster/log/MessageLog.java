@@ -28,6 +28,13 @@ public interface MessageLog extends BodyReader {
     @Nullable
     StreamId getCurrentStream();
 
+    /**
+     * Returns the id under which partitions deduplicate this node's commands: that of the current stream or, on a node
+     * without a slot, one without records. Returns null while a node with slots starts or replaces a fenced stream.
+     */
+    @Nullable
+    StreamId getCommandStreamId();
+
     /** Returns why no pair can take appends now ({@code NOT_READY} or {@code STORAGE_FULL}), or null if one can. */
     @Nullable
     OverloadReason checkWritable();

@@ -97,7 +97,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
     @Override
     public CompletableFuture<byte[]> executeCommand(String key, byte[] command) {
         return sendToOwner(key, partitionId -> {
-            StreamId streamId = log.getCurrentStream();
+            StreamId streamId = log.getCommandStreamId();
             if (streamId == null) {
                 throw new UnavailableException("this node has no open stream");
             }

@@ -109,6 +109,15 @@ final class StageCluster {
                         appliedItems.add(item);
                     }
 
+                    // Increments and returns the counter that the command names.
+                    @Override
+                    public byte[] applyCommand(KeyedState state, byte[] command) {
+                        byte[] previous = state.get(command);
+                        byte[] counter = {(byte) (previous == null ? 1 : previous[0] + 1)};
+                        state.put(command, counter);
+                        return counter;
+                    }
+
                     @Override
                     public byte[] runQuery(KeyedView state, byte[] query) {
                         return query;

@@ -2,6 +2,7 @@ package io.stageflow.cluster.log.append;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.proto.StreamExchange;
 import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.cluster.log.store.LogContext;
@@ -36,6 +37,10 @@ public final class StreamOpener {
     private final LogContext context;
     private final PeerTable.Peer self;
     private @Nullable KnownStream currentStream;
+
+    /** Identifies commands while this node can open no stream. It has no records, so no partner registers it. */
+    private @Nullable StreamId commandOnlyStreamId;
+
     private boolean isOpening;
     private @Nullable Long growthDeadlineNanos;
 
@@ -49,14 +54,24 @@ public final class StreamOpener {
         return currentStream == null || currentStream.isFenced ? null : currentStream;
     }
 
+    public @Nullable StreamId getCommandStreamId() {
+        KnownStream stream = getCurrentStream();
+        return stream == null ? commandOnlyStreamId : stream.streamId;
+    }
+
     /** Opens a stream, at once or at a later call, unless the current one has exactly {@code copysetIds}. */
     public void ensureStream(List<Integer> copysetIds) {
+        if (isOpening) {
+            return;
+        }
+        if (self.readyCopysetIds.isEmpty()) {
+            if (self.currentEpoch != 0 || (copysetIds.isEmpty() && commandOnlyStreamId == null)) {
+                supersedeStream();
+            }
+            return;
+        }
         KnownStream stream = getCurrentStream();
-        if (isOpening
-                || self.readyCopysetIds.isEmpty()
-                || (stream != null
-                        && stream.streamId.epoch() == self.currentEpoch
-                        && canKeepStream(stream, copysetIds))) {
+        if (stream != null && stream.streamId.epoch() == self.currentEpoch && canKeepStream(stream, copysetIds)) {
             return;
         }
         growthDeadlineNanos = null;
@@ -71,8 +86,25 @@ public final class StreamOpener {
         Futures.handleResult(
                 context.environment(),
                 opened.whenComplete((_, _) -> isOpening = false),
-                candidate -> currentStream = candidate,
+                candidate -> {
+                    currentStream = candidate;
+                    commandOnlyStreamId = null;
+                },
                 _ -> {});
+    }
+
+    /**
+     * A node without a slot gets no heartbeats, so it would never learn that its former partners have fenced its
+     * stream. Resetting {@code currentEpoch} makes this node seal the stream too, which ends every pending append.
+     */
+    private void supersedeStream() {
+        currentStream = null;
+        self.currentEpoch = 0;
+        List<KnownStream> ownStreams = listOwnStreams();
+        commandOnlyStreamId = new StreamId(
+                context.getNodeId(),
+                generateEpoch(
+                        ownStreams.isEmpty() ? 0 : ownStreams.getLast().streamId.epoch()));
     }
 
     private boolean canKeepStream(KnownStream stream, List<Integer> copysetIds) {
@@ -88,8 +120,7 @@ public final class StreamOpener {
 
     /** Every node remembers a stream for ever, so a failed registration is repeated with the same one. */
     private KnownStream selectCandidate(List<Integer> copysetIds) {
-        List<KnownStream> earlierStreams =
-                context.streams().listStreams(stream -> stream.streamId.nodeId() == context.getNodeId());
+        List<KnownStream> earlierStreams = listOwnStreams();
         if (earlierStreams.isEmpty()) {
             return createStream(copysetIds, 0);
         }
@@ -101,12 +132,19 @@ public final class StreamOpener {
         return isReusable ? last : createStream(copysetIds, last.streamId.epoch());
     }
 
-    private KnownStream createStream(List<Integer> copysetIds, long lastEpoch) {
+    private List<KnownStream> listOwnStreams() {
+        return context.streams().listStreams(stream -> stream.streamId.nodeId() == context.getNodeId());
+    }
+
+    private long generateEpoch(long lastEpoch) {
         long counter = Math.max(
                 (lastEpoch >> RANDOM_BIT_COUNT) + 1,
                 context.environment().getEventLoop().getEpochMillis() / 1000);
-        self.currentEpoch =
-                counter << RANDOM_BIT_COUNT | context.environment().getRandom().nextInt(1 << RANDOM_BIT_COUNT);
+        return counter << RANDOM_BIT_COUNT | context.environment().getRandom().nextInt(1 << RANDOM_BIT_COUNT);
+    }
+
+    private KnownStream createStream(List<Integer> copysetIds, long lastEpoch) {
+        self.currentEpoch = generateEpoch(lastEpoch);
         return context.streams()
                 .addOwnStream(StreamState.newBuilder()
                         .setNodeId(context.getNodeId())

@@ -190,6 +190,11 @@ public final class ReplicatedLog implements MessageLog {
     }
 
     @Override
+    public @Nullable StreamId getCommandStreamId() {
+        return opener.getCommandStreamId();
+    }
+
+    @Override
     public @Nullable OverloadReason checkWritable() {
         return opener.getCurrentStream() == null ? OverloadReason.NOT_READY : appender.checkWritable();
     }
