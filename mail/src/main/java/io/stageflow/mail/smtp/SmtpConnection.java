@@ -35,6 +35,9 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
     /** When a client shuts down its output, Netty reads the whole socket buffer despite backpressure. */
     private static final int MAX_INPUT_BYTES = 1024 * 1024;
 
+    /** SO_RCVBUF, which Linux doubles. A full socket buffer and the read-ahead must fit in {@link #MAX_INPUT_BYTES}. */
+    static final int RECEIVE_BUFFER_BYTES = MAX_INPUT_BYTES * 3 / 8;
+
     private enum State {
         READY,
         AWAITING_RESULT,
@@ -265,7 +268,8 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
             // A few pipelined commands must not retain a whole receive buffer.
             replaceInput(input.copy());
         }
-        channel.config().setAutoRead(input.readableBytes() < READ_AHEAD_BYTES);
+        // A read after the end of the input would close the channel before the last replies.
+        channel.config().setAutoRead(!isInputShutDown && input.readableBytes() < READ_AHEAD_BYTES);
         isProcessing = false;
         flushReplies();
     }

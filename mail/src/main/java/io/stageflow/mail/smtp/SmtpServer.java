@@ -140,6 +140,7 @@ public final class SmtpServer implements AutoCloseable {
         Socket socket = Socket.newSocketStream();
         try {
             socket.setReuseAddress(true);
+            socket.setReceiveBufferSize(SmtpConnection.RECEIVE_BUFFER_BYTES);
             // The first socket binds without SO_REUSEPORT, so that a port in use by another server is an error.
             socket.setReusePort(!isFirst);
             socket.bind(localAddress);
