@@ -19,3 +19,6 @@ would double the load of a busy leader.
 reports a change up to 22 s late. A member of 0.1.0 ignores the field and does not relay.
 
 **Not covered.** `cluster list-lost` asks each leader directly, so it needs a node that reaches them all.
+
+The first version failed `CongestionTest`. With two members down, the third refused each relayed request at once, so the router repeated it every
+100 ms. A request whose group has no reachable majority and names no leader now waits 700 ms, as after a timeout.

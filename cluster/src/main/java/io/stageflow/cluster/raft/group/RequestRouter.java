@@ -334,12 +334,17 @@ public final class RequestRouter {
         if (eventLoop.getNanoTime() - request.sendTimeNanos >= request.attemptTimeoutNanos) {
             request.attemptTimeoutNanos *= 2;
         }
-        if (route.isUnavailable && !hint.hasLeaderId()) {
+        if (!hint.hasLeaderId() && (route.isUnavailable || !isMajorityReachable(route))) {
             request.retryDelayNanos = Math.max(request.retryDelayNanos, UNAVAILABLE_RETRY_DELAY_NANOS);
         }
         scheduleRetry(route, request);
         request.retryDelayNanos =
                 Math.min(2 * request.retryDelayNanos, Math.max(BASE_RETRY_DELAY_NANOS, getBackoffNanos(request)));
+    }
+
+    private boolean isMajorityReachable(Route route) {
+        List<Integer> nodeIds = context.getCopysetNodeIds(route.groupId);
+        return 2 * nodeIds.stream().filter(reachability::isReachable).count() > nodeIds.size();
     }
 
     private int selectNextMember(Route route) {
