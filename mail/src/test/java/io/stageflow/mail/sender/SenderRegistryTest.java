@@ -59,7 +59,7 @@ class SenderRegistryTest {
         }
         assertThatThrownBy(() -> first.getRules().setRule(parseRange("::2"), Action.BLOCK, 1))
                 .hasMessageContaining("limit");
-        assertThat(first.getHistoryCount()).isLessThan(100_000);
+        assertThat(first.getHistoryCount()).isLessThanOrEqualTo(2 * 49_000);
         byte[] gossip = first.createGossip();
         assertThat(gossip.length).isLessThan(64 * 1024);
         last.mergeGossip(gossip);

@@ -58,16 +58,17 @@ final class DataLossGuard {
             List<Integer> partnerIds = client.node.getMembership().getMap().listPartners(machine.getNodeId());
             Futures.handleResult(
                     client.environment,
-                    client.node.checkRestart(machine.getNodeId()),
+                    // Without latent damage, the form of the check that reads no data must suffice.
+                    cluster.getLatentDamageMachine().isEmpty()
+                            ? client.node.checkRestart(machine.getNodeId())
+                            : client.node.checkStop(machine.getNodeId()),
                     obstacles -> cluster.simulation.schedule(Duration.ZERO, () -> {
-                        // This form of the check reads no bodies, so it cannot see latent damage.
                         // A retired partner may still run, but is about to be declared lost.
                         if (obstacles.isEmpty()
                                 && partnerIds.stream()
                                         .map(cluster.machines::getMachine)
                                         .noneMatch(cluster::isRetired)
-                                && lossCount == startLossCount
-                                && cluster.getLatentDamageMachine().isEmpty()) {
+                                && lossCount == startLossCount) {
                             unverifiedProcesses.removeIf(process -> partnerIds.contains(process.getNodeId()));
                             lossMachine = null;
                             lossCount++;

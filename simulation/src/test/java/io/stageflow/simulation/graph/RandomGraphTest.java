@@ -78,6 +78,8 @@ class RandomGraphTest {
         Set<BodyReference> bodies = new LinkedHashSet<>();
         GraphSimulation<String> cluster =
                 new GraphSimulation<>(seed, 3 + (int) (seed % 3), _ -> createGraph(seed, exported, bodies));
+        // After a takeover, two keys may refer to different copies of a body, which only a sweep reclaims.
+        cluster.getMachines().listMachines().forEach(machine -> machine.setErasurePeriod(Duration.ofSeconds(30)));
         List<Request> requests = new ArrayList<>();
         IntStream.range(0, SESSION_COUNT)
                 .forEach(sessionId -> cluster.scheduleClient(
@@ -217,10 +219,7 @@ class RandomGraphTest {
         }
         keyedFlows.get(random.nextInt(keyedFlows.size())).addDeferredStage("export", (output, body) -> {
             exported.add(output.decodeValue(Codec.TEXT) + " bodySizeBytes=" + body.getSizeBytes());
-            // After a takeover, two keys may refer to different copies of a body, and both copies then stay.
-            if (!hasTwoKeys(Integer.parseInt(output.decodeValue(Codec.TEXT).split(" session| ", -1)[1]))) {
-                bodies.add(output.body());
-            }
+            bodies.add(output.body());
             return new byte[0];
         });
         return builder.build(sources.getFirst());
