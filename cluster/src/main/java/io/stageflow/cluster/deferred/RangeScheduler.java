@@ -49,6 +49,14 @@ final class RangeScheduler {
     /** While outputs are due, older ones have waited for minutes anyway. */
     private static final long DUE_RANGE_LINGER_NANOS = Duration.ofSeconds(6).toNanos();
 
+    /**
+     * Deferring ends a slight overload within a second, and draining would bring it back. An overload therefore
+     * outlasts the refusals by the backlog's age divided by {@code AGE_PER_OVERLOAD_HOLD}, up to this time.
+     */
+    private static final long MAX_OVERLOAD_HOLD_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private static final int AGE_PER_OVERLOAD_HOLD = 10;
+
     /** A range in progress. */
     private static final class Assignment {
         final Range range;
@@ -76,6 +84,7 @@ final class RangeScheduler {
     private final SequenceSet failedSequences = new SequenceSet();
     private int rangeLength;
     private boolean isOverloaded;
+    private long overloadEndNanos;
     private double fillRatio;
 
     /** Gaps up to this sequence are lost results, whose repair must not slow intake. Later ones are the backlog. */
@@ -99,6 +108,7 @@ final class RangeScheduler {
                 context.environment().getRandom(),
                 context.getNanoTime(),
                 context.outputs().getLastSequence(partitionId));
+        this.overloadEndNanos = context.getNanoTime();
         this.lastOldSequence = history.getOldestSequence();
     }
 
@@ -112,8 +122,9 @@ final class RangeScheduler {
         return coverage.isReady() ? getAgeNanos(coverage.findUncovered()) : 0;
     }
 
-    void updateBacklog(long lastSequence, boolean isOverloaded) {
-        this.isOverloaded = isOverloaded;
+    void updateBacklog(long lastSequence, boolean isRefusing) {
+        long nowNanos = context.getNanoTime();
+        isOverloaded = isRefusing || nowNanos - overloadEndNanos < 0;
         coverage.setLastSequence(lastSequence);
         fillRatio = 0;
         if (!coverage.isReady()) {
@@ -126,7 +137,11 @@ final class RangeScheduler {
                 backlog.isEmpty() ? lastSequence : backlog.getRange(0).start() - 1);
         double capCount = computeCapCount();
         SequenceSet unassigned = removeAssigned(backlog.copy());
-        deferral.updateState(context.getNanoTime(), isOverloaded, unassigned, getAgeNanos(unassigned), capCount);
+        long ageNanos = getAgeNanos(unassigned);
+        if (isRefusing) {
+            overloadEndNanos = nowNanos + Math.min(MAX_OVERLOAD_HOLD_NANOS, ageNanos / AGE_PER_OVERLOAD_HOLD);
+        }
+        deferral.updateState(nowNanos, isOverloaded, unassigned, ageNanos, capCount);
         // One range of due outputs may wait to fill.
         long lateCount = Math.max(0, SequenceSets.countSequences(deferral.selectDueOutputs(unassigned)) - rangeLength);
         fillRatio = Math.min((double) SequenceSets.countSequences(backlog), capCount + (double) lateCount) / capCount;

@@ -31,9 +31,17 @@ class DeferralControllerTest {
             emitOutputs(60);
             assertThat(SequenceSets.countSequences(backlog)).isCloseTo(30_000L + 5000L * minute, within(1500L));
         }
-        emitOutputs(3600);
         assertThat(SequenceSets.countSequences(backlog)).isBetween(98_500L, capCount);
         assertThat(backlog.getRangeCount()).isLessThan(100);
+    }
+
+    @Test
+    void keepsDeferringForAsLongAsTheOverloadLasts() {
+        emitOutputs(900);
+        for (int period = 0; period < 8; period++) {
+            assertThat(emitOutputs(900)).isCloseTo(capCount, withinPercentage(15));
+        }
+        assertThat(backlog.getRangeCount()).isLessThan(350);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.stageflow.mail.smtp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.testsupport.ExpectedFailure;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,15 @@ class AcceptBackoffTest {
     void ignoresAPauseOfTheProcess() {
         assertThat(backoff.recordFullBatch(60_000_000_000L, true)).isZero();
         assertThat(measurePauseRatio(20, true)).isLessThan(0.05);
+    }
+
+    /** Refusing every sender takes a fifth of the thread's time, once the onset of the slowdown has passed. */
+    @Test
+    @ExpectedFailure(issue = "KB24", message = "answered share")
+    void answersEverySenderWhenTheCpuSuffices() {
+        measurePauseRatio(120, true);
+        double workShare = 1 / (1 + measurePauseRatio(1000, true));
+        assertThat(workShare / 0.2).as("answered share").isGreaterThanOrEqualTo(1);
     }
 
     private double measurePauseRatio(int batchCount, boolean isAdmissionClosed) {

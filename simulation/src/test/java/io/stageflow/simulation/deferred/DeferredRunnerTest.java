@@ -1,6 +1,8 @@
 package io.stageflow.simulation.deferred;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.control.ControlSettings;
@@ -9,6 +11,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.simulation.SimulatedMachine;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +57,32 @@ class DeferredRunnerTest {
         assertThat(run.findQueryGaps(0)).containsExactly(new SequenceSet.Range(1, 101));
         run.simulation.advanceTime(Duration.ofSeconds(30));
         assertThat(run.findQueryGaps(0)).isEmpty();
+    }
+
+    /** A node that is slightly overloaded catches up within a second of deferring. */
+    @Test
+    void keepsTheBacklogWhileRefusalsRecur() {
+        assertBacklogGrowsWhileRefusalsRecur(90);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB7", message = "backlog after the refusals")
+    void keepsARecentBacklogWhileRefusalsRecur() {
+        assertBacklogGrowsWhileRefusalsRecur(5);
+    }
+
+    private void assertBacklogGrowsWhileRefusalsRecur(int backlogAgeSeconds) {
+        fixture.emitOutputs(500, 10);
+        fixture.isOverloaded = true;
+        fixture.emitOutputs(500, backlogAgeSeconds);
+        double backlogCount = fixture.getLeaderMetric("deferred_backlog_items");
+        for (int second = 0; second < 60; second++) {
+            fixture.isOverloaded = second % 2 == 1;
+            fixture.emitOutputs(500, 1);
+        }
+        assertThat(fixture.getLeaderMetric("deferred_backlog_items"))
+                .as("backlog after the refusals")
+                .isGreaterThan(backlogCount);
     }
 
     @Test
@@ -137,14 +166,17 @@ class DeferredRunnerTest {
         fixture.emitOutputs(500, 420);
         assertThat(fixture.getLeaderMetric("deferred_backlog_pressure_ratio")).isBetween(0.5, 0.65);
         fixture.emitOutputs(500, 450);
+        double capCount = fixture.getLeaderMetric("deferred_backlog_items");
+        processedCount = fixture.sumProcessedCounts();
         for (int second = 0; second < 10; second++) {
-            processedCount = fixture.sumProcessedCounts();
             fixture.emitOutputs(500, 2);
-            assertThat(fixture.sumProcessedCounts() - processedCount).isBetween(850L, 1150L);
             assertThat(fixture.getLeaderMetric("deferred_backlog_pressure_ratio"))
                     .isBetween(0.95, 1.05);
             assertThat(fixture.cluster.getNode(0).getAdmissionPressure()).isZero();
         }
+        // One cap per 900 s is deferred, in steps of up to 1.5% of it.
+        assertThat((double) (fixture.sumProcessedCounts() - processedCount))
+                .isCloseTo(20 * (500 - capCount / 900), within(0.015 * capCount));
         fixture.isOverloaded = false;
         fixture.awaitTwoCopies(Duration.ofNanos(ControlSettings.MAX_DEFERRED_WORK_NANOS));
     }
@@ -162,14 +194,15 @@ class DeferredRunnerTest {
     }
 
     @Test
-    void keepsTheCapInAnOverloadThatOutlastsTheHistory() {
+    void keepsThePaceInAnOverloadThatOutlastsTheHistory() {
         fixture.cluster.listMachines().forEach(machine -> machine.setCpuSlowdown(5));
         fixture.emitOutputs(500, 60);
         fixture.isOverloaded = true;
         fixture.emitOutputs(100, 920);
         double cappedCount = fixture.getLeaderMetric("deferred_backlog_items");
         fixture.emitOutputs(100, 1100);
-        assertThat(fixture.getLeaderMetric("deferred_backlog_items")).isLessThan(1.05 * cappedCount);
+        assertThat(fixture.getLeaderMetric("deferred_backlog_items"))
+                .isCloseTo(cappedCount * (920 + 1100) / 920, withinPercentage(5));
     }
 
     @Test
