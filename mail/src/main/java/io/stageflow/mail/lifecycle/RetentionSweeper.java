@@ -159,12 +159,13 @@ public record RetentionSweeper(
         long lastExpiredUid = 0;
         for (ArrivalMarks.Mark mark : previous.getMarksList()) {
             if (mark.getFolderId() == folderId
+                    && (mark.getFolderName().isEmpty() || mark.getFolderName().equals(rule.folderName()))
                     && mark.getUidValidity() == folder.getUidValidity()
                     && mark.getReplayCount() == folder.getReplayCount()) {
                 if (Math.max(mark.getEpochMillis(), ruleStartMillis) <= expiryMillis) {
                     lastExpiredUid = mark.getLastUid();
                 } else {
-                    marks.add(mark);
+                    marks.add(mark.toBuilder().setFolderName(rule.folderName()).build());
                 }
             }
         }
@@ -185,6 +186,7 @@ public record RetentionSweeper(
                 && nowMillis - lastMark.getEpochMillis() >= period.toMillis() / MARKS_PER_PERIOD) {
             marks.add(ArrivalMarks.Mark.newBuilder()
                     .setFolderId(folderId)
+                    .setFolderName(rule.folderName())
                     .setUidValidity(folder.getUidValidity())
                     .setLastUid(folder.getState().getLastUid())
                     .setEpochMillis(nowMillis)

@@ -19,6 +19,7 @@ import io.stageflow.mail.registry.RegistryStage;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +55,26 @@ class RetentionSweeperTest {
         runSweep("Trash 7", 108, 108, 108);
 
         assertThat(client.readState(folderId).getState().getMessageCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void renameToAnotherRuleStartsThePeriodAgain() {
+        String rules = "Archive 365,Trash 7";
+        runtime.submitRequest(List.of(MAILBOX), Delivery.getDefaultInstance(), new byte[1]);
+        client.executeCommand(MailboxCommand.newBuilder().setCreateFolder("Archive"));
+        client.executeCommand(MailboxCommand.newBuilder()
+                .setFolderId(Folders.INBOX.getFolderId())
+                .addUids(1)
+                .setMoveToFolderId(client.findFolderId("Archive", MailboxReply.Status.NO_SUCH_FOLDER)));
+        runSweep(rules, 100, 100, 100);
+        client.executeCommand(MailboxCommand.newBuilder()
+                .setRenameFolder(
+                        MailboxCommand.Rename.newBuilder().setName("Archive").setNewName("Trash")));
+        runSweep(rules, 110, 110, 110);
+        assertThat(countMessages()).isOne();
+
+        runSweep(rules, 118, 118, 118);
+        assertThat(countMessages()).isZero();
     }
 
     @Test
@@ -107,10 +128,13 @@ class RetentionSweeperTest {
         return client.readUsage().join().getMessageCount();
     }
 
-    /** The period of {@code rule} and the clocks are in days. */
-    private void runSweep(String rule, long... clockDays) {
+    /** The periods of the comma-separated {@code rules} and the clocks are in days. */
+    private void runSweep(String rules, long... clockDays) {
         RetentionSweeper sweeper = createSweeper(
-                List.of(RetentionRule.parseRule(rule, '/', days -> Duration.ofDays(Long.parseLong(days)))), clockDays);
+                Stream.of(rules.split(",", -1))
+                        .map(rule -> RetentionRule.parseRule(rule, '/', days -> Duration.ofDays(Long.parseLong(days))))
+                        .toList(),
+                clockDays);
         sweeper.sweepMailbox(MAILBOX, sweeper.startSweep());
     }
 
