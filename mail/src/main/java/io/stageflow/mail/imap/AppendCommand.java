@@ -102,20 +102,17 @@ final class AppendCommand {
     }
 
     /**
-     * Defines the keywords and reserves the size, so that the folder need not reject the message. Returns the folder's
-     * state.
+     * Reserves the keywords and the size, so that the folder need not reject the message. Returns the folder's state.
      */
     private static MailboxReply prepareFolder(
             MailboxClient client, int folderId, FlagSet flags, long quotaBytes, Reservation.Builder reservation) {
         MailboxCommand.Builder command =
                 MailboxCommand.newBuilder().setFolderId(folderId).setAddFlags(flags);
-        if (quotaBytes > 0) {
+        if (quotaBytes > 0 || flags.getKeywordsCount() > 0) {
             command.setQuotaBytes(quotaBytes).setReservation(reservation);
         }
         try {
-            return flags.getKeywordsCount() > 0 || command.hasReservation()
-                    ? client.executeCommand(command)
-                    : client.readState(folderId);
+            return command.hasReservation() ? client.executeCommand(command) : client.readState(folderId);
         } catch (MailboxException rejection) {
             throw rejection.describeAsTarget();
         }

@@ -31,7 +31,7 @@ final class FolderWriter extends FolderReader {
     private final SequenceSet flaggedUids = new SequenceSet();
     private final SequenceSet expungedUids = new SequenceSet();
 
-    /** The keywords that this call has defined, or found on a message. */
+    /** The keywords that this call has defined, or found on a message or in a reservation. */
     private long usedKeywordMask;
 
     /** {@code epochSeconds} is the time of the command or delivery. */
@@ -99,6 +99,9 @@ final class FolderWriter extends FolderReader {
         if (mask == 0 && folder.getKeywordsCount() < Keywords.MAX_COUNT) {
             mask = 1L << folder.getKeywordsCount();
             folder.addKeywords(keyword);
+        }
+        if (mask == 0) {
+            usedKeywordMask |= MailboxUsage.readReservedKeywordMask(state, folderId, epochSeconds);
         }
         while (mask == 0 && usedKeywordMask != -1 && !isVersion1) {
             int index = Long.numberOfTrailingZeros(~usedKeywordMask);
@@ -174,7 +177,7 @@ final class FolderWriter extends FolderReader {
     /** Emits the output of a new message, and returns its stored form. */
     private StoredMessage emitMessage(MailboxCommand.Append append) {
         List<String> keywords = append.getFlags().getKeywordsList();
-        // Another session can take a keyword's bit during the upload, which must not cost the message.
+        // Once its reservation has expired, a keyword can lose its bit, which must not cost the message.
         long keywordMask = isVersion1
                 ? defineKeywords(keywords)
                 : keywords.stream().mapToLong(this::defineKeyword).reduce(0, (left, right) -> left | right);

@@ -198,7 +198,8 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
         }
         if (command.hasReservation() && CommandConditions.isInEffect(state)) {
-            MailboxUsage.addReservation(state, command);
+            MailboxUsage.addReservation(
+                    state, command, writer.defineKeywords(command.getAddFlags().getKeywordsList()));
         }
         reply.getStateBuilder().clearKeywords().addAllKeywords(writer.folder.getKeywordsList());
         writer.saveFolder();

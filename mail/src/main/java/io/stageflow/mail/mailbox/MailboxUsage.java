@@ -13,7 +13,7 @@ import java.util.List;
 
 /**
  * The size of a mailbox, and its quota. An appended message is accepted before it reaches the mailbox, which can then
- * no longer refuse it. APPEND therefore reserves its size first.
+ * no longer refuse it. APPEND therefore reserves its size and its keywords first.
  */
 final class MailboxUsage {
     private static final byte[] RESERVATIONS_KEY = MailboxLayout.QUOTA_RESERVATIONS.createKey(0, 0);
@@ -42,7 +42,7 @@ final class MailboxUsage {
         if (command.getQuotaBytes() == 0) {
             return;
         }
-        long reservedBytes = readReservations(state, command).stream()
+        long reservedBytes = readReservations(state, command.getEpochSeconds()).stream()
                 .mapToLong(Reservation::getSizeBytes)
                 .sum();
         long freeBytes = command.getQuotaBytes() - sumFolders(state).getSizeBytes();
@@ -52,29 +52,38 @@ final class MailboxUsage {
         }
     }
 
-    static void addReservation(KeyedState state, MailboxCommand command) {
+    static void addReservation(KeyedState state, MailboxCommand command, long keywordMask) {
         checkQuota(state, command, command.getReservation().getSizeBytes());
-        List<Reservation> reservations = readReservations(state, command);
+        List<Reservation> reservations = readReservations(state, command.getEpochSeconds());
         reservations.add(command.getReservation().toBuilder()
                 .setEpochSeconds(command.getEpochSeconds())
+                .setFolderId(command.getFolderId())
+                .setKeywordMask(keywordMask)
                 .build());
         writeReservations(state, reservations);
     }
 
     static void releaseReservation(KeyedState state, MailboxCommand upload) {
         long appendId = upload.getAppend().getMessage().getAppendId();
-        List<Reservation> reservations = readReservations(state, upload);
+        List<Reservation> reservations = readReservations(state, upload.getEpochSeconds());
         if (reservations.removeIf(reservation -> reservation.getAppendId() == appendId)) {
             writeReservations(state, reservations);
         }
     }
 
-    /** Returns the reservations that have not expired at the time of {@code command}. */
-    private static List<Reservation> readReservations(KeyedView state, MailboxCommand command) {
+    static long readReservedKeywordMask(KeyedView state, int folderId, long epochSeconds) {
+        return readReservations(state, epochSeconds).stream()
+                .filter(reservation -> reservation.getFolderId() == folderId)
+                .mapToLong(Reservation::getKeywordMask)
+                .reduce(0, (left, right) -> left | right);
+    }
+
+    /** Returns the reservations that have not expired at {@code epochSeconds}. */
+    private static List<Reservation> readReservations(KeyedView state, long epochSeconds) {
         QuotaReservations stored = Codec.decodeTrusted(QuotaReservations::parseFrom, state.get(RESERVATIONS_KEY));
         List<Reservation> reservations = new ArrayList<>(stored.getReservationsList());
-        reservations.removeIf(reservation ->
-                Math.abs(command.getEpochSeconds() - reservation.getEpochSeconds()) > RESERVATION_SECONDS);
+        reservations.removeIf(
+                reservation -> Math.abs(epochSeconds - reservation.getEpochSeconds()) > RESERVATION_SECONDS);
         return reservations;
     }
 
