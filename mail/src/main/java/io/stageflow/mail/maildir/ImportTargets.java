@@ -23,6 +23,7 @@ final class ImportTargets {
     private final MailboxClient client;
     private final Map<String, MaildirFolder> sourcesByName = new HashMap<>();
     private final Map<FolderEntry, ImportProgress> progressByFolder = new LinkedHashMap<>();
+    private final Map<MaildirFolder, String> guidsBySource = new HashMap<>();
     private List<ImportProgress> deletedImports = List.of();
 
     ImportTargets(MailboxClient client, List<MaildirFolder> sources) {
@@ -55,8 +56,7 @@ final class ImportTargets {
     Optional<FolderEntry> followSourceRename(ImportProgress source, String guid) throws IOException {
         for (Map.Entry<FolderEntry, ImportProgress> entry : progressByFolder.entrySet()) {
             FolderEntry folder = entry.getKey();
-            if (guid.isEmpty()
-                    || !entry.getValue().getSourceId().endsWith(guid)
+            if (!containsGuid(entry.getValue().getSourceId(), guid)
                     || !hasSameOrigin(entry.getValue(), source)
                     || hasGuid(getSourceName(entry), guid)) {
                 continue;
@@ -76,6 +76,31 @@ final class ImportTargets {
                     folder.toBuilder().setName(source.getSourceName()).build());
         }
         return Optional.empty();
+    }
+
+    /** Returns the source of the mailbox's folder {@code name}, unless that is the one with {@code guid}. */
+    Optional<MaildirFolder> findRenamedSource(String name, String guid) {
+        return progressByFolder.entrySet().stream()
+                .filter(entry -> entry.getKey().getName().equals(name))
+                .map(entry -> entry.getValue().getSourceId())
+                .filter(sourceId -> !sourceId.isEmpty() && !containsGuid(sourceId, guid))
+                .flatMap(sourceId -> sourcesByName.values().stream()
+                        .filter(source ->
+                                containsGuid(sourceId, guidsBySource.computeIfAbsent(source, ImportTargets::readGuid))))
+                .findFirst();
+    }
+
+    private static boolean containsGuid(String sourceId, String guid) {
+        return !guid.isEmpty() && sourceId.endsWith(guid);
+    }
+
+    private static String readGuid(MaildirFolder source) {
+        try {
+            return new UidList(source.directory()).getGuid();
+        } catch (IOException _) {
+            // The import of that folder reports the failure.
+            return "";
+        }
     }
 
     /** Whether a folder with {@code progress} belongs to another Maildir, or to another folder of this one. */

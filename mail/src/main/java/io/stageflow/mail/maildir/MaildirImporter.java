@@ -49,6 +49,7 @@ public final class MaildirImporter {
     private final Map<MaildirFolder, Integer> resumedFolderIds = new LinkedHashMap<>();
 
     private final Set<Integer> targetFolderIds = new HashSet<>();
+    private final Set<MaildirFolder> startedFolders = new HashSet<>();
 
     /** The mailbox of which the Maildir is an export, or an empty string. */
     private String exportedMailbox = "";
@@ -77,13 +78,8 @@ public final class MaildirImporter {
         exportedMailbox = String.join("", MaildirFolder.readLines(tree.getExportMarker()));
         ImportTargets targets = new ImportTargets(client, folders);
         for (MaildirFolder folder : folders) {
-            try {
-                if (!importFolder(targets, folder)) {
-                    return createProgress(/* isComplete= */ false);
-                }
-            } catch (IOException | InvalidPathException | MailboxException failure) {
-                errors.add("directory=" + folder.directory() + ": " + describeFailure(failure));
-                session.awaitCommits();
+            if (!importFolderOnce(targets, folder)) {
+                return createProgress(/* isComplete= */ false);
             }
         }
         for (Map.Entry<MaildirFolder, Integer> entry : resumedFolderIds.entrySet()) {
@@ -120,10 +116,27 @@ public final class MaildirImporter {
         return new TransferProgress(session.getMessageCount(), isComplete, warnings, session.listQueueIdRanges());
     }
 
+    /** Returns false if the call must end. A failure is added to {@link #errors}. */
+    private boolean importFolderOnce(ImportTargets targets, MaildirFolder folder)
+            throws IOException, InterruptedException {
+        try {
+            return !startedFolders.add(folder) || importFolder(targets, folder);
+        } catch (IOException | InvalidPathException | MailboxException failure) {
+            errors.add("directory=" + folder.directory() + ": " + describeFailure(failure));
+            session.awaitCommits();
+            return true;
+        }
+    }
+
     /** Returns whether no message remains. */
     private boolean importFolder(ImportTargets targets, MaildirFolder folder) throws IOException, InterruptedException {
         SourceFolder source = new SourceFolder(folder, options.assumesExpunges());
         hasSourceFiles |= source.hasFiles();
+        // A folder that was renamed in the Maildir must release its former name first.
+        Optional<MaildirFolder> renamedFolder = targets.findRenamedSource(folder.name(), source.uidList.getGuid());
+        if (renamedFolder.isPresent() && !importFolderOnce(targets, renamedFolder.get())) {
+            return false;
+        }
         MailboxCommand.Builder command =
                 prepareTarget(targets, folder.name(), source.uidList).orElse(null);
         if (command == null) {

@@ -133,6 +133,21 @@ class RepeatedTransferTest {
     }
 
     @Test
+    void importFollowsRenamesBeforeItReusesTheirNames() throws Exception {
+        writeFolder(".Sent", "V8 Gaa", 2);
+        writeFolder(".Sent1", "V9 Gbb", 1);
+        importMaildir();
+        Files.move(maildir.resolve(".Sent1"), maildir.resolve(".Sent2"));
+        Files.move(maildir.resolve(".Sent"), maildir.resolve(".Sent1"));
+        writeFolder(".Sent", "V10 Gcc", 3);
+
+        assertThat(importMaildir().messageCount()).isEqualTo(3);
+        assertMessageCount("Sent", 3);
+        assertMessageCount("Sent1", 2);
+        assertMessageCount("Sent2", 1);
+    }
+
+    @Test
     void importFollowsARenameInAnExportedMailbox() throws Exception {
         for (String name : List.of("Work", "Deleted", "Other")) {
             runCommand("CREATE " + name);
