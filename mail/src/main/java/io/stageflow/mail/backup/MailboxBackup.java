@@ -13,6 +13,7 @@ import io.stageflow.mail.proto.PackExtent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,11 +51,17 @@ record MailboxBackup(StoredMailClient client, TransferJobs jobs, MailboxFiles ta
         Files.createDirectories(target.directory());
         PackWriter packs = new PackWriter(target);
         packs.reuseContents(source, previous, source.findIntactPacks(previous, verifiesOldPacks), neededIds);
-        fetchContents(
+        Set<ContentId> reclaimedIds = fetchContents(
                 summary.getMailbox(),
                 neededIds.stream().filter(id -> packs.findExtent(id) == null).toList(),
                 packs);
         packs.flushPack();
+        if (!reclaimedIds.isEmpty()) {
+            // Only an expunge since the listing explains a reclaimed body.
+            MailboxFiles.streamMessages(listMessages(client.summarizeMailbox(summary.getMailbox()), listing))
+                    .filter(message -> reclaimedIds.contains(message.getContent()))
+                    .forEach(_ -> reportLostMessage(summary.getMailbox()));
+        }
         MailboxImage image = addExtents(listing, packs);
         if (image.equals(previous)) {
             Files.createLink(target.getManifestFile(), source.getManifestFile());
@@ -121,7 +128,9 @@ record MailboxBackup(StoredMailClient client, TransferJobs jobs, MailboxFiles ta
                 .toList();
     }
 
-    private void fetchContents(String mailbox, List<ContentId> ids, PackWriter packs) throws IOException {
+    /** Returns those of {@code ids} whose bodies are reclaimed. */
+    private Set<ContentId> fetchContents(String mailbox, List<ContentId> ids, PackWriter packs) throws IOException {
+        Set<ContentId> reclaimedIds = new HashSet<>();
         ArrayDeque<BodyRanges.Range> unreadRanges =
                 ids.stream().flatMap(id -> splitBody(id).stream()).collect(Collectors.toCollection(ArrayDeque::new));
         ArrayDeque<BodyRanges.Range> results = new ArrayDeque<>();
@@ -138,10 +147,17 @@ record MailboxBackup(StoredMailClient client, TransferJobs jobs, MailboxFiles ta
             if (content.size() == id.getSizeBytes()) {
                 packs.addFrame(id, Zstd.compress(content.toByteArray()));
                 jobs.countTransfers(1);
-            } else if (!isExpunged) {
-                jobs.reportError("mailbox=" + mailbox + ": a message has no copy left; see `cluster list-lost`");
+            } else if (isExpunged) {
+                reclaimedIds.add(id);
+            } else {
+                reportLostMessage(mailbox);
             }
         }
+        return reclaimedIds;
+    }
+
+    private void reportLostMessage(String mailbox) {
+        jobs.reportError("mailbox=" + mailbox + ": a message has no copy left; see `cluster list-lost`");
     }
 
     private static List<BodyRanges.Range> splitBody(ContentId id) {
