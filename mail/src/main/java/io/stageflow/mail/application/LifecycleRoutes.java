@@ -53,6 +53,11 @@ record LifecycleRoutes(AdminServer server, MailboxInventory inventory, RestoreTa
         addJsonRoute("/restore/start", target::startRestore);
         addJsonRoute("/restore/id", target::assignRestoreId);
         addJsonRoute("/restore/user", target::checkUser);
+        addJsonRoute("/restore/owner", target::bindMailbox);
+        server.addBinaryRoute("/restore/unbind", request -> {
+            target.unbindEntries(RegisterImages.parseFrom(request));
+            return NO_RESPONSE;
+        });
         addJsonRoute("/restore/registry-end", snapshotId -> {
             target.completeRegistry(snapshotId);
             return true;

@@ -115,6 +115,16 @@ public record Snapshot(Path directory, Header header) {
         }
     }
 
+    @SuppressWarnings("StreamResourceLeak") // The caller closes the stream.
+    Stream<MailboxFiles> streamMailboxes() throws IOException {
+        return Files.find(
+                        directory,
+                        MailboxFiles.DEPTH,
+                        (path, attributes) -> attributes.isDirectory()
+                                && directory.relativize(path).getNameCount() == MailboxFiles.DEPTH)
+                .map(MailboxFiles::new);
+    }
+
     interface MailboxVisitor {
         void visitMailbox(MailboxFiles files) throws IOException;
     }
@@ -122,14 +132,10 @@ public record Snapshot(Path directory, Header header) {
     /** Runs one job per mailbox, and reports missing mailboxes as an error. */
     void visitMailboxes(TransferJobs jobs, MailboxVisitor visitor) throws IOException, InterruptedException {
         long mailboxCount = 0;
-        try (Stream<Path> paths = Files.find(
-                directory,
-                MailboxFiles.DEPTH,
-                (path, attributes) ->
-                        attributes.isDirectory() && directory.relativize(path).getNameCount() == MailboxFiles.DEPTH)) {
-            for (Iterator<Path> iterator = paths.iterator(); iterator.hasNext(); mailboxCount++) {
-                Path path = iterator.next();
-                jobs.startJob(path.toString(), () -> visitor.visitMailbox(new MailboxFiles(path)));
+        try (Stream<MailboxFiles> mailboxes = streamMailboxes()) {
+            for (Iterator<MailboxFiles> iterator = mailboxes.iterator(); iterator.hasNext(); mailboxCount++) {
+                MailboxFiles files = iterator.next();
+                jobs.startJob(files.directory().toString(), () -> visitor.visitMailbox(files));
             }
         }
         jobs.awaitJobs();

@@ -3,36 +3,30 @@ package io.stageflow.mail.backup;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
-import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxClient;
-import io.stageflow.mail.proto.DetachedMailboxes;
 import io.stageflow.mail.proto.FolderImage;
 import io.stageflow.mail.proto.FolderSummary;
 import io.stageflow.mail.proto.ImportProgress;
 import io.stageflow.mail.proto.MailboxImage;
 import io.stageflow.mail.proto.MessageImage;
-import io.stageflow.mail.proto.RegisterImage;
-import io.stageflow.mail.proto.RegisterImages;
 import io.stageflow.mail.proto.RestoreBatch;
 import io.stageflow.mail.proto.RestoreProgress;
 import io.stageflow.mail.proto.SubscriptionImage;
 import io.stageflow.mail.registry.AccountRegistry;
-import io.stageflow.mail.registry.RegistryTransfer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /** Restores a snapshot, or resumes that. */
@@ -59,7 +53,9 @@ public record SnapshotRestore(
             throw new TransferException("directory=%s has no shard=%s".formatted(backup.directory(), shard));
         }
         List<Path> registryFiles = new ArrayList<>();
-        for (Snapshot snapshot : backup.snapshots()) {
+        for (Snapshot snapshot : backup.snapshots().stream()
+                .sorted(Comparator.comparingLong(snapshot -> snapshot.header().epochSeconds()))
+                .toList()) {
             registryFiles.add(snapshot.getVerifiedRegistryFile());
         }
         boolean hasRegistry = client.channel().sendName("/restore/start", backup.computeId(), Boolean.class);
@@ -75,7 +71,7 @@ public record SnapshotRestore(
             uidGaps.put(snapshot, keepsUidValidity ? log.reserveUidGap() : log.computeUidGap());
         }
         if (!hasRegistry) {
-            restoreRegistry(registryFiles, confirmedAddresses);
+            new RegistryRestore(client, jobs, backup).restoreRegistry(registryFiles, confirmedAddresses);
         }
         if (!hasRegistry || shard.number() != 1) {
             Thread.sleep(REGISTRY_PROPAGATION_DELAY);
@@ -83,39 +79,6 @@ public record SnapshotRestore(
         for (Map.Entry<Snapshot, Long> entry : uidGaps.entrySet()) {
             restoreMailboxes(entry.getKey(), entry.getValue());
         }
-    }
-
-    private void restoreRegistry(List<Path> files, Set<String> confirmedAddresses) throws IOException {
-        Map<String, RegisterImage> renamesByAddress = new LinkedHashMap<>();
-        for (Path file : files) {
-            Snapshot.visitRegisters(
-                    file,
-                    page -> restoreRegisters(page.toBuilder(), confirmedAddresses)
-                            .forEach(rename -> renamesByAddress.put(rename.getName(), rename)));
-        }
-        restoreRenames(files, renamesByAddress.values());
-        client.channel().sendName("/restore/registry-end", backup.computeId(), Boolean.class);
-    }
-
-    /** As in a user file, a rename needs one former user, and a new address that had no account. */
-    private void restoreRenames(List<Path> files, Collection<RegisterImage> candidates) throws IOException {
-        Map<String, List<RegisterImage>> candidatesByNewAddress = candidates.stream()
-                .collect(Collectors.groupingBy(rename -> UserDirectory.normalizeUserName(rename.getNewAddress())));
-        for (Path file : candidates.isEmpty() ? List.<Path>of() : files) {
-            Snapshot.visitRegisters(
-                    file,
-                    page -> page.getRegistersList().stream()
-                            .filter(image -> image.hasUserFingerprint()
-                                    && RegistryTransfer.findAssignedMailbox(image)
-                                            .isPresent())
-                            .forEach(image ->
-                                    candidatesByNewAddress.remove(UserDirectory.normalizeUserName(image.getName()))));
-        }
-        candidatesByNewAddress.values().stream()
-                .filter(renames -> renames.size() == 1)
-                .forEach(renames -> client.sendMessage(
-                        "/restore/registers",
-                        RegisterImages.newBuilder().addAllRegisters(renames).build()));
     }
 
     private void restoreMailboxes(Snapshot snapshot, long uidGap) throws IOException, InterruptedException {
@@ -128,6 +91,11 @@ public record SnapshotRestore(
             }
 
             restoreMailbox(files, image, image.getMailbox(), "", uidGap);
+            if (!client.channel().sendName("/restore/owner", image.getMailbox(), Boolean.class)) {
+                jobs.reportWarning(
+                        "the backup does not identify the LDAP entry of mailbox=%s. If it is the present user of that address, run: directory attach %s %1$s"
+                                .formatted(image.getMailbox(), address));
+            }
         });
     }
 
@@ -144,22 +112,6 @@ public record SnapshotRestore(
                 () -> restoreMailbox(files, files.readManifest(), targetMailbox, parentName + "/", 1));
         jobs.awaitJobs();
         return parentName;
-    }
-
-    /** Returns the registers whose users may have been renamed since the backup. */
-    private List<RegisterImage> restoreRegisters(RegisterImages.Builder page, Set<String> confirmedAddresses)
-            throws IOException {
-        page.getRegistersBuilderList().stream()
-                .filter(register -> register.hasUserFingerprint()
-                        && confirmedAddresses.contains(UserDirectory.normalizeUserName(register.getName())))
-                .forEach(RegisterImage.Builder::clearUserFingerprint);
-        DetachedMailboxes detached =
-                DetachedMailboxes.parseFrom(client.sendMessage("/restore/registers", page.build()));
-        detached.getMailboxesByAddressMap()
-                .forEach((address, mailbox) -> jobs.reportWarning(
-                        "%s has an empty mailbox, because its password hash does not identify the user of the backup. If it is the same person, run: directory attach %<s %s"
-                                .formatted(address, mailbox)));
-        return detached.getRenamesList();
     }
 
     private void restoreMailbox(

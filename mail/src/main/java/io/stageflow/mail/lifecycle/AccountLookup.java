@@ -8,6 +8,7 @@ import io.stageflow.mail.registry.RegistryTransfer;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** Answers the questions of backup, restore and erasure about accounts. Methods block. */
 public record AccountLookup(AccountRegistry registry, UserDirectory directory) {
@@ -55,17 +56,23 @@ public record AccountLookup(AccountRegistry registry, UserDirectory directory) {
     }
 
     /**
-     * Returns the registers of the user file that say who has {@code mailbox}. Their own keys are listed at another
-     * time, when they may not have existed yet.
+     * Returns the registers that say who has {@code mailbox}. Their own keys are listed at another time, when they may
+     * not have existed yet.
      */
     List<RegisterImage> readMailboxRegisters(String mailbox) {
         String address = AccountRegistry.getFirstAddress(mailbox);
-        return directory.findUserFingerprint(address).join().isEmpty()
-                ? List.of()
-                : new RegistryTransfer(registry)
-                        .listRenamedAddresses(address).stream()
-                                .map(this::readNamedRegister)
-                                .toList();
+        if (directory.findUserFingerprint(address).join().isEmpty()) {
+            RegisterImage history = readNamedRegister(address);
+            return Stream.concat(
+                            Stream.of(history),
+                            RegistryTransfer.listEntryRegisters(history, mailbox).stream()
+                                    .map(this::readNamedRegister))
+                    .toList();
+        }
+        return new RegistryTransfer(registry)
+                .listRenamedAddresses(address).stream()
+                        .map(this::readNamedRegister)
+                        .toList();
     }
 
     /** The register is at least as new as the fingerprint, so a new user is never paired with a former mailbox. */

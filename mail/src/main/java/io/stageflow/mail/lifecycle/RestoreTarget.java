@@ -24,6 +24,7 @@ import io.stageflow.mail.proto.RestoreBatch;
 import io.stageflow.mail.proto.RestoreProgress;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.proto.SubscriptionImage;
+import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.RegistryTransfer;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -32,6 +33,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Writes the content of a backup into this cluster. Methods block and are idempotent. */
@@ -66,6 +68,15 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
         return false;
     }
 
+    /**
+     * {@code images} are of this cluster. An entry that was looked up here may have got the key of another's mailbox.
+     */
+    public void unbindEntries(RegisterImages images) throws IOException {
+        for (RegisterImage image : images.getRegistersList()) {
+            new RegistryTransfer(inventory.registry()).unbindEntry(image);
+        }
+    }
+
     /** An address keeps its mailbox only if its user is known to be that of the backup (I15). */
     public DetachedMailboxes restoreRegisters(RegisterImages images) throws IOException {
         RegistryTransfer transfer = new RegistryTransfer(inventory.registry());
@@ -79,6 +90,11 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
                 continue;
             }
             transfer.restoreRegister(image);
+            if (RegistryTransfer.isAddressRegister(image)
+                    && image.getValue().isEmpty()
+                    && directory.findUserFingerprint(image.getName()).join().isEmpty()) {
+                transfer.reserveMailbox(image.getName());
+            }
             if (!image.hasUserFingerprint() || !mayHaveAnotherUser(image)) {
                 continue;
             }
@@ -124,11 +140,25 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
      * mail (I15).
      */
     public boolean checkUser(String address) {
-        boolean hasUser = directory.findMailbox(address).join().isPresent();
+        // findMailbox would bind an LDAP entry, whose mailbox depends on which of its addresses has mail.
+        boolean hasUser = directory.findAccountId(address).join().isPresent()
+                || directory.findMailbox(address).join().isPresent();
         if (!hasUser) {
             new RegistryTransfer(inventory.registry()).recordMissingUser(address);
         }
         return hasUser;
+    }
+
+    /**
+     * Binds restored mail without an owner to the LDAP entry of its address. Returns false if that entry may not own
+     * it.
+     */
+    public boolean bindMailbox(String mailbox) {
+        String address = AccountRegistry.getFirstAddress(mailbox);
+        return directory.findAccountId(address).join().isEmpty()
+                || !new RegistryTransfer(inventory.registry()).isUnownedMailbox(mailbox)
+                || inventory.registry().countMessages(mailbox) == 0
+                || directory.findMailbox(address).join().equals(Optional.of(mailbox));
     }
 
     public void restoreSubscriptions(SubscriptionImage image) {

@@ -64,15 +64,73 @@ public record RegistryTransfer(AccountRegistry registry) {
         return !image.getName().isEmpty() && !image.getName().startsWith(LdapAccounts.ENTRY_PREFIX);
     }
 
+    /** Returns the names of the registers of the LDAP entries to which {@code addressImage} assigns {@code mailbox}. */
+    public static List<String> listEntryRegisters(RegisterImage addressImage, String mailbox) {
+        return AccountRegistry.decodeHistory(addressImage.getValue()).stream()
+                .filter(assignment ->
+                        hasEntry(assignment) && assignment.getMailbox().equals(mailbox))
+                .map(assignment -> LdapAccounts.getRegisterName(assignment.getEntryId()))
+                .toList();
+    }
+
+    /** Snapshots can overlap, so their order decides only between images whose histories are equally advanced. */
+    public static RegisterImage selectNewerImage(RegisterImage earlier, RegisterImage later) {
+        return isAddressRegister(earlier) && countChanges(earlier) > countChanges(later) ? earlier : later;
+    }
+
+    /** Counts the start and the end of each assignment. */
+    private static int countChanges(RegisterImage addressImage) {
+        List<Assignment> history = AccountRegistry.decodeHistory(addressImage.getValue());
+        return 2 * history.size() - (AccountRegistry.hasCurrentAssignment(history) ? 1 : 0);
+    }
+
+    private static boolean hasEntry(Assignment assignment) {
+        return !assignment.getEntryId().isEmpty();
+    }
+
+    /** Empties a register of a cluster that has no mail, if it gives a mailbox to an LDAP entry. */
+    public void unbindEntry(RegisterImage image) throws IOException {
+        if (image.getName().startsWith(LdapAccounts.ENTRY_PREFIX)) {
+            restoreRegister(image.toBuilder().clearValue().build());
+        } else if (isAddressRegister(image)
+                && AccountRegistry.decodeHistory(image.getValue()).stream().anyMatch(RegistryTransfer::hasEntry)) {
+            registry.getRegister(image.getName()).updateValue(_ -> ByteString.EMPTY);
+        }
+    }
+
+    /**
+     * Records that the mailbox named {@code address} is in use, so that no new LDAP entry gets it while it is empty.
+     * Returns the history.
+     */
+    public List<Assignment> reserveMailbox(String address) {
+        return registry.updateHistory(address, history -> {
+            if (history.isEmpty()) {
+                history.add(Assignment.newBuilder().setMailbox(address).build());
+            }
+        });
+    }
+
+    /** Whether {@code mailbox} is the current one of its first address, and is assigned to no LDAP entry there. */
+    public boolean isUnownedMailbox(String mailbox) {
+        String address = AccountRegistry.getFirstAddress(mailbox);
+        return LdapAccounts.findUnownedMailbox(address, AccountRegistry.decodeHistory(readValue(address)))
+                .equals(Optional.of(mailbox));
+    }
+
     /** Replaces a register of a cluster that has no mail. */
     public void restoreRegister(RegisterImage image) throws IOException {
         if (image.getName().isEmpty()) {
             RegistryRoot restored = RegistryRoot.parseFrom(image.getValue());
-            registry.updateRoot(root -> root.setHasUnrecordedRemovals(restored.getHasUnrecordedRemovals())
-                    .setLdapStartEpochMillis(restored.getLdapStartEpochMillis())
-                    .clearLdapScannedUrls()
-                    .addAllLdapScannedUrls(restored.getLdapScannedUrlsList())
-                    .setIsLdapScanComplete(restored.getIsLdapScanComplete()));
+            registry.updateRoot(root -> {
+                // Earlier releases recorded no URLs. Their scan stays complete, or renamed entries could take unowned
+                // mail.
+                if (!restored.getIsLdapScanComplete() || restored.getLdapScannedUrlsCount() > 0) {
+                    root.clearLdapScannedUrls().addAllLdapScannedUrls(restored.getLdapScannedUrlsList());
+                }
+                root.setHasUnrecordedRemovals(restored.getHasUnrecordedRemovals())
+                        .setLdapStartEpochMillis(restored.getLdapStartEpochMillis())
+                        .setIsLdapScanComplete(restored.getIsLdapScanComplete());
+            });
         } else if (image.getName().startsWith(LdapAccounts.ENTRY_PREFIX)) {
             registry.getRegister(image.getName()).updateValue(value -> {
                 if (!value.isEmpty() && !value.equals(image.getValue())) {
@@ -103,11 +161,7 @@ public record RegistryTransfer(AccountRegistry registry) {
      * later line whose hash has the nonzero {@code fingerprint} undoes the removal.
      */
     public Optional<String> detachMailbox(String address, long fingerprint) {
-        List<Assignment> restored = registry.updateHistory(address, history -> {
-            if (history.isEmpty()) {
-                history.add(Assignment.newBuilder().setMailbox(address).build());
-            }
-        });
+        List<Assignment> restored = reserveMailbox(address);
         if (!AccountRegistry.hasCurrentAssignment(restored)) {
             return Optional.empty();
         }

@@ -1,0 +1,118 @@
+package io.stageflow.mail.backup;
+
+import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.proto.DetachedMailboxes;
+import io.stageflow.mail.proto.KeyCursor;
+import io.stageflow.mail.proto.RegisterImage;
+import io.stageflow.mail.proto.RegisterImages;
+import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.mail.registry.RegistryTransfer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Restores the account registry from all shards of a backup, before any mailbox. */
+record RegistryRestore(StoredMailClient client, TransferJobs jobs, SnapshotSet backup) {
+    private static final int MAX_PAGE_LENGTH = 64;
+
+    /** {@code files} are the registry files of the snapshots, oldest first. */
+    void restoreRegistry(List<Path> files, Set<String> confirmedAddresses) throws IOException {
+        Map<String, RegisterImage> imagesByName = readNewestRegisters(files);
+        addMissingRegisters(imagesByName);
+        client.streamPages(KeyCursor.newBuilder().setOmitsMailboxes(true))
+                .filter(page -> page.getRegistersCount() > 0)
+                .forEach(page -> client.sendMessage(
+                        "/restore/unbind",
+                        RegisterImages.newBuilder()
+                                .addAllRegisters(page.getRegistersList())
+                                .build()));
+        List<RegisterImage> renames = new ArrayList<>();
+        for (List<RegisterImage> page : imagesByName.values().stream()
+                .gather(Gatherers.windowFixed(MAX_PAGE_LENGTH))
+                .toList()) {
+            renames.addAll(restoreRegisters(RegisterImages.newBuilder().addAllRegisters(page), confirmedAddresses));
+        }
+        restoreRenames(imagesByName.values(), renames);
+        client.channel().sendName("/restore/registry-end", backup.computeId(), Boolean.class);
+    }
+
+    /** A register is saved under its own key and with its mailboxes, at different times. */
+    private static Map<String, RegisterImage> readNewestRegisters(List<Path> files) throws IOException {
+        Map<String, RegisterImage> imagesByName = new LinkedHashMap<>();
+        for (Path file : files) {
+            Snapshot.visitRegisters(
+                    file,
+                    page -> page.getRegistersList()
+                            .forEach(image ->
+                                    imagesByName.merge(image.getName(), image, RegistryTransfer::selectNewerImage)));
+        }
+        return imagesByName;
+    }
+
+    /** The backups of earlier releases lack a register that was created during the backup. Its user is unknown. */
+    private void addMissingRegisters(Map<String, RegisterImage> imagesByName) throws IOException {
+        RegisterImage.Builder unknownUser = RegisterImage.newBuilder();
+        if (imagesByName.values().stream().anyMatch(RegisterImage::hasUserFingerprint)) {
+            unknownUser.setUserFingerprint(0);
+        }
+        for (Snapshot snapshot : backup.snapshots()) {
+            try (Stream<MailboxFiles> mailboxes = snapshot.streamMailboxes()) {
+                mailboxes
+                        .flatMap(files -> readMailboxKey(files).stream())
+                        .filter(mailbox ->
+                                AccountRegistry.getFirstAddress(mailbox).equals(mailbox))
+                        .forEach(address -> imagesByName.putIfAbsent(
+                                address, unknownUser.setName(address).build()));
+            }
+        }
+    }
+
+    private static Optional<String> readMailboxKey(MailboxFiles files) {
+        try {
+            return Optional.of(files.readManifest().getMailbox());
+        } catch (IOException _) {
+            // The restore of that mailbox reports the damage.
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the registers whose users may have been renamed since the backup. */
+    private List<RegisterImage> restoreRegisters(RegisterImages.Builder page, Set<String> confirmedAddresses)
+            throws IOException {
+        page.getRegistersBuilderList().stream()
+                .filter(register -> register.hasUserFingerprint()
+                        && confirmedAddresses.contains(UserDirectory.normalizeUserName(register.getName())))
+                .forEach(RegisterImage.Builder::clearUserFingerprint);
+        DetachedMailboxes detached =
+                DetachedMailboxes.parseFrom(client.sendMessage("/restore/registers", page.build()));
+        detached.getMailboxesByAddressMap()
+                .forEach((address, mailbox) -> jobs.reportWarning(
+                        "%s has an empty mailbox, because its password hash does not identify the user of the backup. If it is the same person, run: directory attach %<s %s"
+                                .formatted(address, mailbox)));
+        return detached.getRenamesList();
+    }
+
+    /** As in a user file, a rename needs one former user, and a new address that had no account. */
+    private void restoreRenames(Collection<RegisterImage> images, List<RegisterImage> candidates) {
+        Map<String, List<RegisterImage>> candidatesByNewAddress = candidates.stream()
+                .collect(Collectors.groupingBy(rename -> UserDirectory.normalizeUserName(rename.getNewAddress())));
+        images.stream()
+                .filter(image -> image.hasUserFingerprint()
+                        && RegistryTransfer.findAssignedMailbox(image).isPresent())
+                .forEach(image -> candidatesByNewAddress.remove(UserDirectory.normalizeUserName(image.getName())));
+        candidatesByNewAddress.values().stream()
+                .filter(renames -> renames.size() == 1)
+                .forEach(renames -> client.sendMessage(
+                        "/restore/registers",
+                        RegisterImages.newBuilder().addAllRegisters(renames).build()));
+    }
+}
