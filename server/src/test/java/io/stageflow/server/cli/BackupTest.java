@@ -126,7 +126,12 @@ class BackupTest {
             assertThat(restored.runImap("harold", "EXAMINE INBOX", FETCH)).contains("of hal");
             assertThat(restored.runImap("ida", "EXAMINE INBOX", FETCH)).contains("of ida");
 
+            long loadCount = countUserFileLoads(newDirectory);
             writeUsers(newDirectory, Map.of("ann", "a", "gone", "successor", "kim", "k"));
+            // Each node reloads the file by itself, and commands and IMAP can use different nodes.
+            while (countUserFileLoads(newDirectory) < loadCount + 3) {
+                Thread.sleep(100);
+            }
             restored.waitUntil(
                     "directory show gone@example.test",
                     result -> result.output().matches("(?s).*former +1 .*current +0 .*"));
@@ -246,5 +251,11 @@ class BackupTest {
     private static long readStatus(ProductionCluster target, String user, String item) throws IOException {
         return Long.parseLong(
                 target.runImap(user, "STATUS INBOX (" + item + ")").getLast().replaceAll("\\D", ""));
+    }
+
+    private static long countUserFileLoads(Path clusterDirectory) throws IOException {
+        return Files.readAllLines(clusterDirectory.resolve("nodes.log")).stream()
+                .filter(line -> line.contains("Loaded userFile"))
+                .count();
     }
 }
