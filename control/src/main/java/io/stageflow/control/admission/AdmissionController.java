@@ -36,6 +36,9 @@ public final class AdmissionController {
     /** Bounds the effect of one sample, so that a pause of a process does not count as sustained overload. */
     private static final double MAX_ERROR_RATIO = 4;
 
+    /** A window beyond its initial size must drain in this multiple of the target, at the recent completion rate. */
+    private static final double MAX_DRAIN_RATIO = 50;
+
     private static final double DEFERRED_PRESSURE_GAIN = 5;
     private static final double MEMORY_TICK_COUNT = 60e9 / LOAD_TICK_NANOS;
 
@@ -158,7 +161,9 @@ public final class AdmissionController {
                 : (INITIAL_WINDOW_SIZE - idleSize) / MEMORY_TICK_COUNT;
         double drainableCount = completionCount * LOAD_SMOOTHING / LOAD_TICK_NANOS * targetLatencyNanos;
         double retainedSize = pressure < 1 ? Math.min(windowSize, 2 * meanInFlightCount) : 0;
-        return Math.max(Math.max(loadedSize, retainedSize), (1 - pressure) * Math.max(idleSize, drainableCount));
+        double size = Math.max(Math.max(loadedSize, retainedSize), (1 - pressure) * Math.max(idleSize, drainableCount));
+        // Without completions the pressure is 0, and each admitted request would enlarge the window.
+        return Math.min(size, Math.max(INITIAL_WINDOW_SIZE, MAX_DRAIN_RATIO * drainableCount));
     }
 
     private void moveCutoff(double fittingSize, int inFlightCount) {
