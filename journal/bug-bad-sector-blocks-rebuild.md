@@ -15,3 +15,9 @@ tries the disk again, so a sector that recovers is still used.
 **Test.** `ReadErrorTest.badSectorInTheOnlyCopyCostsOnlyItsRecord`.
 
 **Cost.** Each such sector delays a repair, and fails the reads that share a request with it, for 10 s.
+
+## Regression: the only copy was replaced with zeros (VD1)
+
+An independent tester let the read error end after 25 s. By then the node had repaired its own batch from the rebuilt partner's listing, and
+stored zeros for the unreadable record, so compaction deleted the intact bytes. Repair now stores zeros only for a record without local bytes,
+and keeps a batch whose bytes it cannot read. `ReadErrorTest.onlyCopySurvivesALongReadErrorDuringARebuild` shows it.

@@ -21,3 +21,8 @@ The field and the method `get-stage-fields` need format version 2. The mailbox s
 
 Tests: `UndeclaredSettingTest.changedSettingCausesNoDivergence`, which failed before the fix, `fieldThatDiffersBetweenNodesPreventsNoStart` and `FieldFingerprintTest`.
 `changedSettingBehindAnInterfaceCausesNoDivergence` is an expected failure.
+
+## Regression: a lookup table exhausted the heap (VG2)
+
+An independent tester's stage had 41,000 map entries that shared eight records. The fingerprint's text repeated a record for each reference, and the
+node did not start. A description of over 64 characters is now replaced with its digest, once per object (`FieldFingerprintTest.visitsASharedValueOnce`).

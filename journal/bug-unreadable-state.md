@@ -22,3 +22,12 @@ whole store, and an error that recurs is damage. The files of a directory that c
 
 **Cost.** Each `check-stop` without `--keep-disk` also reads the partners' `state/`, and empties their cache of both directories. A transient read error
 in `state/` now costs a restart and a read of the store. Neither was measured on a large store.
+
+## The replacement after a read error was undone (VD3; KB31 is open again)
+
+An independent tester made one block fail for 25 s on each of three nodes. All three discarded their intact stores, and confirmed folders and
+flags were lost. That is worse than the bug. A longer wait would only move the limit, so a read error no longer discards a store.
+`RocksDbStoreTest.keepsAStoreThroughRepeatedReadErrors` fails on the undone code, and `replacesAStoreWithAnUnreadableFile` is an expected failure.
+
+**Untried.** A node could discard its store once the full `check-stop` for itself has passed. That needs a node that can call its partners
+without an open store, and then a test on a cluster in place of the expected failure.

@@ -53,6 +53,10 @@ final class FileContent {
         unreadableSectors.set(getSectorIndex(offset));
     }
 
+    void endReadErrors() {
+        unreadableSectors.clear();
+    }
+
     boolean isReadable(long offset, int lengthBytes) {
         int sectorIndex = unreadableSectors.nextSetBit(getSectorIndex(offset));
         return sectorIndex < 0

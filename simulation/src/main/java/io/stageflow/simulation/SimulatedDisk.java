@@ -191,6 +191,10 @@ public final class SimulatedDisk implements Disk {
         Objects.requireNonNull(files.get(path), path).makeSectorUnreadable(offset);
     }
 
+    public void endReadErrors() {
+        files.values().forEach(FileContent::endReadErrors);
+    }
+
     /** Flips one bit of a random non-empty file under {@code pathPrefix}, and returns false if there is none. */
     public boolean flipRandomBit(String pathPrefix) {
         List<FileContent> candidates = files.subMap(pathPrefix, pathPrefix + Character.MAX_VALUE).values().stream()

@@ -2,7 +2,6 @@ package io.stageflow.cluster.io;
 
 import io.stageflow.cluster.io.KeyValueStore.Mutation;
 import io.stageflow.cluster.io.KeyValueStore.WriteStatus;
-import io.stageflow.cluster.io.StoreDirectory.Marker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -86,8 +85,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private final AtomicBoolean isFailureLogged = new AtomicBoolean();
     private volatile boolean requiresRestart;
 
-    private RocksDbStore(Path directory, long memoryBytes, Duration erasurePeriod)
-            throws RocksDBException, IOException {
+    private RocksDbStore(Path directory, long memoryBytes, Duration erasurePeriod) throws RocksDBException {
         this.directory = directory;
         storeDirectory = new StoreDirectory(directory);
         long memtableSizeBytes = Math.min(MAX_MEMTABLE_SIZE_BYTES, memoryBytes / 5);
@@ -133,13 +131,11 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         currentView = new View(null);
         try {
             checkLiveFiles();
-            if (database.getLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_SIZE_BYTES
-                    || storeDirectory.hasMarker(Marker.READ_FAILED)) {
+            if (database.getLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_SIZE_BYTES) {
                 database.verifyChecksum();
-                storeDirectory.deleteMarker(Marker.READ_FAILED);
             }
             checkFormatVersion();
-        } catch (RocksDBException | IOException exception) {
+        } catch (RocksDBException exception) {
             close();
             throw exception;
         }
@@ -159,7 +155,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         loadNativeLibrary();
         startCompactionThreads();
         StoreDirectory storeDirectory = new StoreDirectory(directory);
-        if (storeDirectory.hasMarker(Marker.DAMAGED)) {
+        if (storeDirectory.isDamaged()) {
             Path damagedDirectory = storeDirectory.moveDamagedStore(System.currentTimeMillis());
             LOGGER.error("The store is damaged. It remains in {} until this node has caught up", damagedDirectory);
         }
@@ -167,10 +163,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         try {
             return new RocksDbStore(directory, memoryBytes, erasurePeriod);
         } catch (RocksDBException exception) {
-            if ((isDamage(exception) || isReadError(exception)) && Files.exists(directory.resolve("CURRENT"))) {
-                // A read error is damage if it recurs although the disk syncs the markers.
-                boolean isPermanent = isDamage(exception) || storeDirectory.hasMarker(Marker.READ_FAILED);
-                storeDirectory.writeMarker(isPermanent ? Marker.DAMAGED : Marker.READ_FAILED, exception);
+            if (isDamage(exception) && Files.exists(directory.resolve("CURRENT"))) {
+                storeDirectory.markDamaged(exception);
                 return open(directory, memoryBytes, erasurePeriod);
             }
             throw new IOException(
@@ -363,25 +357,18 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                         || String.valueOf(exception.getMessage()).contains("No such file"));
     }
 
-    private static boolean isReadError(RocksDBException exception) {
-        String message = String.valueOf(exception.getMessage());
-        return message.contains("While pread") || message.contains("While reading file");
-    }
-
     /**
-     * Damage is permanent, so it is no operating error: the node restarts, and the start replaces the store. After a
-     * read error the store counts as failed, and the start finds out whether the error is permanent.
+     * Damage is permanent, so it is no operating error: the node restarts, and the start replaces the store. A read
+     * error is no damage, because it can be transient on all members at once.
      */
     private RuntimeException convertFailure(RocksDBException exception) {
-        if (isDamage(exception) || isReadError(exception)) {
+        if (isDamage(exception)) {
             try {
-                storeDirectory.writeMarker(isDamage(exception) ? Marker.DAMAGED : Marker.READ_FAILED, exception);
+                storeDirectory.markDamaged(exception);
             } catch (IOException markerFailure) {
                 exception.addSuppressed(markerFailure);
             }
             requiresRestart = true;
-        }
-        if (isDamage(exception)) {
             return new RestartRequiredException(
                     "The store in directory=" + directory + " is damaged; a restart rebuilds it", exception);
         }

@@ -13,27 +13,17 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** The directory of a {@link RocksDbStore}, with the marker files that a process leaves for the next start. */
+/** The directory of a {@link RocksDbStore}, with the marker file that a process leaves for the next start. */
 record StoreDirectory(Path path) {
-    /** The name of a marker file. */
-    enum Marker {
-        DAMAGED,
-        /** A read has failed, and the store has not been verified since. */
-        READ_FAILED
-    }
-
+    private static final String DAMAGE_MARKER = "DAMAGED";
     private static final String DAMAGED_INFIX = ".damaged-";
 
-    boolean hasMarker(Marker marker) {
-        return Files.exists(path.resolve(marker.name()));
+    boolean isDamaged() {
+        return Files.exists(path.resolve(DAMAGE_MARKER));
     }
 
-    void writeMarker(Marker marker, Exception cause) throws IOException {
-        Files.writeString(path.resolve(marker.name()), cause.toString(), CREATE, WRITE, SYNC);
-    }
-
-    void deleteMarker(Marker marker) throws IOException {
-        Files.deleteIfExists(path.resolve(marker.name()));
+    void markDamaged(Exception cause) throws IOException {
+        Files.writeString(path.resolve(DAMAGE_MARKER), cause.toString(), CREATE, WRITE, SYNC);
     }
 
     /** Moves a store that is marked as damaged to a new directory, and returns that. */
@@ -47,7 +37,7 @@ record StoreDirectory(Path path) {
             for (Path file : listFiles(path, StoreDirectory::isStoreFile)) {
                 Files.move(file, target.resolve(path.relativize(file)));
             }
-            deleteMarker(Marker.DAMAGED);
+            Files.delete(path.resolve(DAMAGE_MARKER));
             return target;
         }
     }
@@ -60,7 +50,7 @@ record StoreDirectory(Path path) {
     }
 
     private static boolean isStoreFile(String name) {
-        return !name.startsWith(DAMAGED_INFIX) && !name.equals(Marker.DAMAGED.name()) && !name.equals("lost+found");
+        return !name.startsWith(DAMAGED_INFIX) && !name.equals(DAMAGE_MARKER) && !name.equals("lost+found");
     }
 
     private static List<Path> listFiles(Path directory, Predicate<String> nameFilter) throws IOException {

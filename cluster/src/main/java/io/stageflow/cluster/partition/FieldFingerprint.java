@@ -11,11 +11,13 @@ import java.time.ZoneId;
 import java.time.temporal.Temporal;
 import java.time.temporal.TemporalAmount;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -26,7 +28,10 @@ import org.jspecify.annotations.Nullable;
  * usually reach a stage that way. Objects that can change while the node runs do not count.
  */
 final class FieldFingerprint {
+    private static final int MAX_DESCRIPTION_LENGTH = 64;
+
     private final Class<?> stageClass;
+    private final IdentityHashMap<@Nullable Object, String> digestsByValue = new IdentityHashMap<>();
 
     private FieldFingerprint(Class<?> stageClass) {
         this.stageClass = stageClass;
@@ -51,7 +56,20 @@ final class FieldFingerprint {
                 .map(field -> describeValue(readField(field, object))));
     }
 
+    /** Returns a short text, so that time and memory are proportional to the number of distinct objects. */
     private String describeValue(@Nullable Object value) {
+        String description = digestsByValue.get(value);
+        if (description == null) {
+            description = formatValue(value);
+            if (description.length() > MAX_DESCRIPTION_LENGTH) {
+                description = "#" + UUID.nameUUIDFromBytes(description.getBytes(UTF_8));
+                digestsByValue.put(value, description);
+            }
+        }
+        return description;
+    }
+
+    private String formatValue(@Nullable Object value) {
         return switch (value) {
             case Boolean _,
                     Character _,

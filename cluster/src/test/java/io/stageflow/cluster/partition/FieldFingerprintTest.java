@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class FieldFingerprintTest {
     private record ConfiguredStage(Object setting) implements KeyedStage<String> {
@@ -47,6 +48,20 @@ class FieldFingerprintTest {
         assertThat(Stream.of(new AtomicLong(1), new HashMap<>(Map.of("a", 1)), new Object())
                         .map(FieldFingerprintTest::computeFingerprint))
                 .containsOnly(0);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void visitsASharedValueOnce() {
+        assertThat(computeFingerprint(createSharedLists(1))).isNotEqualTo(computeFingerprint(createSharedLists(2)));
+    }
+
+    /** Returns 40 lists with 2^40 paths to {@code leaf}. */
+    private static Object createSharedLists(Object leaf) {
+        return Stream.iterate(leaf, value -> List.of(value, value))
+                .skip(40)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static int computeFingerprint(Object setting) {

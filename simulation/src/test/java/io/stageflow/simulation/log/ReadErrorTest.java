@@ -84,6 +84,23 @@ class ReadErrorTest {
         cluster.assertReadable(elements.subList(1, BODY_COUNT));
     }
 
+    @Test
+    void onlyCopySurvivesALongReadErrorDuringARebuild() {
+        List<Element> elements = storeBodies();
+        disk.makeSectorUnreadable(SEGMENT_PATH, 10_000);
+        cluster.machines.getMachine(2).wipeStorage();
+        cluster.machines.getMachine(2).start();
+        cluster.awaitReady();
+        cluster.simulation.advanceTime(Duration.ofMinutes(2));
+
+        disk.endReadErrors();
+
+        cluster.assertReadable(elements);
+        cluster.simulation.advanceTime(Duration.ofMinutes(1));
+        machine.cutPower();
+        cluster.assertReadable(elements);
+    }
+
     private List<Element> storeBodies() {
         cluster.machines.getMachine(0).kill();
         cluster.sendRequests(1, List.of("a"), BODY_COUNT, 20_000);

@@ -172,11 +172,24 @@ public final class LogMaintenance {
                 return CompletableFuture.failedFuture(failure);
             }
             LOGGER.error("Cannot repair a record: {}", lost.getMessage());
-            // No checksum accepts a record of zeros.
-            return isFinished(batch)
-                    ? copyBatch(batch, (_, sizeBytes) -> CompletableFuture.completedFuture(new byte[sizeBytes]))
-                    : CompletableFuture.completedFuture(null);
+            return isFinished(batch) ? storeIncompleteBatch(batch) : CompletableFuture.completedFuture(null);
         });
+    }
+
+    /**
+     * Stores zeros, which no checksum accepts, for each record that has no intact copy and no local bytes. Stores
+     * nothing if local bytes cannot be read, because they may be intact.
+     */
+    private CompletableFuture<Void> storeIncompleteBatch(BatchHeader batch) {
+        return copyBatch(
+                        batch,
+                        (location, sizeBytes) -> context.store()
+                                .readRawRecord(location)
+                                .thenApply(record -> record.length == sizeBytes ? record : new byte[sizeBytes])
+                                .exceptionally(_ -> LogStore.NO_RECORD))
+                .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof RecordLostException
+                        ? CompletableFuture.completedFuture(null)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** A takeover would wait for ever for an unfinished record that two nodes list and neither can read. */

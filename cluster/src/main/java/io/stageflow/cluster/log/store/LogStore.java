@@ -280,7 +280,7 @@ public final class LogStore {
 
     /**
      * Returns the unverified bytes of a live or dead record, or what {@link #readRecords} does if compaction has
-     * removed them.
+     * removed them. Fails on any read error.
      */
     public CompletableFuture<byte[]> readRawRecord(RecordLocation location) {
         return readExecutor.submit(

@@ -220,6 +220,9 @@ final class SegmentReader {
                 file.read(position & 0xFFFFFFFFL, ByteBuffer.wrap(record));
             } catch (IOException failure) {
                 reportCorruptBatch(batch);
+                if (isRaw) {
+                    throw failure;
+                }
                 readFailures.requirePermanent(file, position, failure);
                 return LogStore.NO_RECORD;
             }
