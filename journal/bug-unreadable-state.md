@@ -31,3 +31,8 @@ flags were lost. That is worse than the bug. A longer wait would only move the l
 
 **Untried.** A node could discard its store once the full `check-stop` for itself has passed. That needs a node that can call its partners
 without an open store, and then a test on a cluster in place of the expected failure.
+
+## Regression: `check-stop` released the directory's lock (VD2)
+
+The same tester started a second process on a live directory. Evicting `state/LOCK` had closed a descriptor of it, which releases a process's
+`fcntl` locks. Empty files are now skipped (`RocksDbStoreTest.verificationKeepsTheLockOfTheDirectory`).

@@ -26,7 +26,10 @@ final class PageCache {
     static void evictFiles(Path directory) throws IOException {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
             for (Path file : files) {
-                evictFile(file);
+                // Closing RocksDB's empty LOCK would release this process's lock on it.
+                if (file.toFile().length() > 0) {
+                    evictFile(file);
+                }
             }
         }
     }

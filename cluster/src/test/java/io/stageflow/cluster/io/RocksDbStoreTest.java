@@ -188,6 +188,20 @@ class RocksDbStoreTest {
     }
 
     @Test
+    void verificationKeepsTheLockOfTheDirectory() throws IOException {
+        try (RocksDbStore store = RocksDbStore.open(directory.resolve("state"), MEMORY_BYTES)) {
+            String lockPattern = ".* %d \\S+:%s .*"
+                    .formatted(
+                            ProcessHandle.current().pid(),
+                            Files.getAttribute(directory.resolve("state/LOCK"), "unix:ino"));
+
+            store.verifyChecksums();
+
+            assertThat(Files.readAllLines(Path.of("/proc/locks"))).anyMatch(line -> line.matches(lockPattern));
+        }
+    }
+
+    @Test
     void keepsAStoreThroughRepeatedReadErrors() throws IOException {
         Path storeDirectory = directory.resolve("state");
         try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {

@@ -205,9 +205,11 @@ public final class MaildirExporter {
             if (deletesObsoleteFiles) {
                 files.deleteObsoleteFiles();
             }
+            // A restore assigns the folder ids anew, so the GUID includes it.
             files.writeUidList(
                     state.getState().getLastUid() - state.getState().getUidBase(),
-                    UidList.computeGuid(entry.getFolderId() + " " + client.mailbox()),
+                    UidList.computeGuid(entry.getFolderId() + " " + client.mailbox() + " "
+                            + state.getState().getRestoredSourceName()),
                     tree,
                     warnings::add);
             if (files.hasOmittedKeywords() && files.removeUnusedKeywords()) {

@@ -14,6 +14,7 @@ import io.stageflow.mail.maildir.MaildirExporter;
 import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.maildir.TransferProgress;
 import io.stageflow.mail.proto.RestoreBatch;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -163,6 +164,37 @@ class RepeatedTransferTest {
             assertThat(mirrorMailbox(other).messageCount()).isEqualTo(1);
             assertThat(other.selectInbox().runCommand("LIST \"\" *"))
                     .contains("Projects", "Deleted", "New")
+                    .doesNotContain("Work");
+        }
+    }
+
+    @Test
+    void importTakesNoRestoredFolderForAnotherWithItsFormerId() throws Exception {
+        restoreEmptyFolder("Bills");
+        try (ImapFixture other = new ImapFixture(directory.resolve("other"))) {
+            mirrorMailbox(other);
+            fixture.close();
+            fixture = new ImapFixture(directory.resolve("restored"));
+            restoreEmptyFolder("Projects");
+
+            mirrorMailbox(other);
+
+            assertThat(other.selectInbox().runCommand("LIST \"\" *")).contains("Bills", "Projects");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "VB6", message = "folders after the rename of a restored one")
+    void importFollowsTheRenameOfARestoredFolder() throws Exception {
+        restoreEmptyFolder("Work");
+        try (ImapFixture other = new ImapFixture(directory.resolve("other"))) {
+            mirrorMailbox(other);
+            runCommand("RENAME Work Projects");
+
+            mirrorMailbox(other);
+
+            assertThat(other.selectInbox().runCommand("LIST \"\" *"))
+                    .as("folders after the rename of a restored one")
                     .doesNotContain("Work");
         }
     }

@@ -59,7 +59,8 @@ class SenderRegistryTest {
         }
         assertThatThrownBy(() -> first.getRules().setRule(parseRange("::2"), Action.BLOCK, 1))
                 .hasMessageContaining("limit");
-        assertThat(first.getHistoryCount()).isLessThanOrEqualTo(2 * 49_000);
+        // The capacities for addresses and networks of spam, and the good address.
+        assertThat(first.getHistoryCount()).isLessThanOrEqualTo(2 * 49_000 + 1);
         byte[] gossip = first.createGossip();
         assertThat(gossip.length).isLessThan(64 * 1024);
         last.mergeGossip(gossip);

@@ -91,12 +91,15 @@ class ReadErrorTest {
         cluster.machines.getMachine(2).wipeStorage();
         cluster.machines.getMachine(2).start();
         cluster.awaitReady();
-        cluster.simulation.advanceTime(Duration.ofMinutes(2));
+        // After a restart, the node repairs itself from the rebuilt partner's listing.
+        machine.kill();
+        machine.start();
+        cluster.simulation.advanceTime(Duration.ofSeconds(40));
 
         disk.endReadErrors();
 
         cluster.assertReadable(elements);
-        cluster.simulation.advanceTime(Duration.ofMinutes(1));
+        cluster.simulation.advanceTime(Duration.ofSeconds(20));
         machine.cutPower();
         cluster.assertReadable(elements);
     }
