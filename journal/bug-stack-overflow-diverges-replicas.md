@@ -1,4 +1,4 @@
-# A stack overflow on one replica makes the replicas differ (GR7)
+# A stack overflow on one replica makes the replicas differ (GR7, open; VG1)
 
 A lead of an independent tester, application graphs; reproduced on 09183ccf with three processes in 1 of 1 runs.
 
@@ -12,14 +12,23 @@ on every replica, so one replica kept a failed item that the others applied.
 |---|---|
 | Stop the node, as for `OutOfMemoryError` | An endless recursion, the usual cause, would stop all three replicas at every start |
 | Agree on the outcome through the log | Exact, but entries are executed after their commit, so every call would need a second round, or the leader would have to replicate writes. Not attempted |
-| Repeat the call on a stack of 64 MiB | Chosen |
+| Repeat the call on a stack of 64 MiB | Built in 750f27e2, and removed: see below |
 
-The call's buffered changes are discarded first. An error that a codec has wrapped counts too.
+## The failed attempt (VG1)
 
-## Limits and cost
+An independent tester of that change sent one request to a stage that follows parent links recursively, with a value of 8 kB that was its own parent.
+Each frame retains a decoded value, so the larger stack retained that many times more heap. With `-Xmx512m`, all three replicas ended with
+`OutOfMemoryError`, and again after each restart. On 09183ccf the same request is one failed item. The wrong guess was that an endless recursion costs only its stack.
 
-The outcome still depends on the JVM for a finite recursion that needs about 64 MiB, which is several hundred thousand frames and far beyond
-the 1 ms that a call may take. The state checksums report that case. An endless recursion now touches 64 MiB outside the heap before it fails.
-Items and commands are repeated only from format version 2, so older entries keep their results.
+Two repairs were considered and not built:
 
-Test: `GraphFailureTest.appliesAnItemWhoseCallOverflowsTheStackOfOneReplica`, which failed before the fix.
+- A smaller second stack still multiplies the retained heap, so some programs that work on 09183ccf would still stop the cluster.
+- Catching the repetition's `OutOfMemoryError` is impossible, because nodes run with `-XX:+ExitOnOutOfMemoryError`, and unsafe, because any thread can get it.
+
+An endless recursion is more common than a finite one near the limit, and the repetition only moved that limit, so it was removed.
+A finite recursion that needs about the whole stack can again fail on some replicas only. The state checksums report that.
+
+## Tests
+
+`GraphFailureTest.runsAnEndlessRecursionOncePerReplica` failed with the repetition.
+`GraphFailureTest.appliesAnItemWhoseCallOverflowsTheStackOfOneReplica` is the expected failure that shows the open bug.

@@ -37,10 +37,6 @@ public class OverlayTransaction implements KeyValueTransaction {
         });
     }
 
-    public void discardWrites() {
-        writes.clear();
-    }
-
     @Override
     public void put(byte[] entryKey, byte[] value) {
         writes.put(entryKey, value);

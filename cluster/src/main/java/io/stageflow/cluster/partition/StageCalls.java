@@ -6,9 +6,9 @@ import io.stageflow.cluster.graph.proto.PendingItem;
 import io.stageflow.cluster.keyed.proto.CommandResult;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.metrics.Metrics;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,15 +35,12 @@ final class StageCalls<I> {
 
     /** Returns null, or the class of the exception that the stage or its codec threw. */
     @Nullable
-    String applyItem(StageTransaction transaction, StageTransaction.KeyState state, PendingItem pending) {
-        Throwable failure = transaction.invoker.invokeStage(
-                () -> vertex.stage()
-                        .applyItem(
-                                state,
-                                vertex.inputCodec()
-                                        .decode(pending.getItem().getValue().toByteArray()),
-                                new BodyReference(pending.getBodyReference().toByteArray())),
-                state::prepareRepetition);
+    String applyItem(StageTransaction transaction, KeyedState state, PendingItem pending) {
+        Throwable failure = transaction.invoker.invokeStage(() -> vertex.stage()
+                .applyItem(
+                        state,
+                        vertex.inputCodec().decode(pending.getItem().getValue().toByteArray()),
+                        new BodyReference(pending.getBodyReference().toByteArray())));
         if (failure != null) {
             return reportFailure("the item id=" + PartitionLayout.decodeMessageId(pending.getLineage()), failure);
         }
@@ -51,26 +48,23 @@ final class StageCalls<I> {
         return null;
     }
 
-    CommandResult applyCommand(StageInvoker invoker, StageTransaction.KeyState state, ByteString command) {
+    CommandResult applyCommand(StageInvoker invoker, KeyedState state, ByteString command) {
         return callStage(
                 invoker,
                 "a command",
-                () -> ByteString.copyFrom(vertex.stage().applyCommand(state, command.toByteArray())),
-                state::prepareRepetition);
+                () -> ByteString.copyFrom(vertex.stage().applyCommand(state, command.toByteArray())));
     }
 
     CommandResult runQuery(StageInvoker invoker, KeyedView state, ByteString query) {
         return callStage(
                 invoker,
                 "a query",
-                () -> UnsafeByteOperations.unsafeWrap(vertex.stage().runQuery(state, query.toByteArray())),
-                () -> true);
+                () -> UnsafeByteOperations.unsafeWrap(vertex.stage().runQuery(state, query.toByteArray())));
     }
 
-    private CommandResult callStage(
-            StageInvoker invoker, String description, Supplier<ByteString> call, BooleanSupplier prepareRepetition) {
+    private CommandResult callStage(StageInvoker invoker, String description, Supplier<ByteString> call) {
         CommandResult.Builder result = CommandResult.newBuilder();
-        Throwable failure = invoker.invokeStage(() -> result.setResult(call.get()), prepareRepetition);
+        Throwable failure = invoker.invokeStage(() -> result.setResult(call.get()));
         if (failure != null) {
             result.setFailure(reportFailure(description, failure));
         }

@@ -2,11 +2,6 @@ package io.stageflow.cluster.partition;
 
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.stage.ApplicationFailures;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +15,6 @@ final class StageInvoker implements KeyValueReader {
         void run() throws Exception;
     }
 
-    private static final long LARGE_STACK_SIZE_BYTES = 64 << 20;
-    private static final int MAX_CAUSE_COUNT = 16;
-
     private final KeyValueReader partition;
     private @Nullable RuntimeException storeFailure;
     private boolean hasVisitorThrown;
@@ -34,47 +26,22 @@ final class StageInvoker implements KeyValueReader {
     /**
      * Returns what {@code call} threw, or null. Throws a failure of the store, and errors that depend on the JVM, such
      * as a lack of memory.
-     *
-     * <p>The depth at which a stack overflows depends on the thread and on JIT compilation, so it differs between
-     * replicas. A call that overflows runs again on a large stack if {@code prepareRepetition} returns true.
      */
     @Nullable
-    Throwable invokeStage(Call call, BooleanSupplier prepareRepetition) {
-        Throwable failure = runCall(call);
-        if (isStackOverflow(failure) && prepareRepetition.getAsBoolean()) {
-            failure = CompletableFuture.supplyAsync(
-                            () -> Optional.ofNullable(runCall(call)),
-                            Thread.ofPlatform().name("large-stack").stackSize(LARGE_STACK_SIZE_BYTES)::start)
-                    .join()
-                    .orElse(null);
-        }
-        if (failure instanceof LinkageError error) {
+    Throwable invokeStage(Call call) {
+        Throwable stageFailure = null;
+        try {
+            call.run();
+        } catch (LinkageError error) {
             throw error;
-        }
-        if (failure != null) {
+        } catch (Throwable failure) {
             ApplicationFailures.rethrowIfFatal(failure);
+            stageFailure = failure;
         }
         if (storeFailure != null) {
             throw storeFailure;
         }
-        return failure;
-    }
-
-    private static @Nullable Throwable runCall(Call call) {
-        try {
-            call.run();
-            return null;
-        } catch (Throwable failure) {
-            return failure;
-        }
-    }
-
-    /** A codec or the stage may have wrapped the error. */
-    private static boolean isStackOverflow(@Nullable Throwable failure) {
-        return failure != null
-                && Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                        .limit(MAX_CAUSE_COUNT)
-                        .anyMatch(StackOverflowError.class::isInstance);
+        return stageFailure;
     }
 
     @Override

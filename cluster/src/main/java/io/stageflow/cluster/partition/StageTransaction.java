@@ -134,14 +134,6 @@ final class StageTransaction {
             releasedBodies.forEach(bodyReference -> addRelease(getKey(), bodyReference));
         }
 
-        /** Discards the changes of a failed call, and returns whether all replicas' builds would repeat it (I14). */
-        boolean prepareRepetition() {
-            writes.discardWrites();
-            List.of(emittedItems, newOutputs, releasedBodies, deletedSequences).forEach(List::clear);
-            result = null;
-            return formatVersion >= FormatVersions.FORMAT_2;
-        }
-
         @Override
         public <T> Optional<T> findValue(String name, Codec<T> codec) {
             return super.findValue(applyFormerEncoding(name), codec);

@@ -22,6 +22,7 @@ import io.stageflow.simulation.GraphSimulation;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.SimulatedProcess;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -181,8 +182,33 @@ class GraphFailureTest {
                 .containsExactly("end", "source", "source");
     }
 
+    /** A repetition on a larger stack would multiply the heap that the frames retain. */
+    @Test
+    void runsAnEndlessRecursionOncePerReplica() {
+        List<Integer> callingNodeIds = new ArrayList<>();
+        var cluster = startCluster((environment, flow) -> flow.addKeyedStage("end", new RecordingStage("end") {
+            @Override
+            public void applyItem(KeyedState state, String item, BodyReference body) {
+                super.applyItem(state, item, body);
+                if (item.equals("endless")) {
+                    callingNodeIds.add(environment.getNodeId());
+                    countFrames(Integer.MAX_VALUE);
+                }
+            }
+        }));
+        Stream.of("endless", "valid").forEach(input -> sendRequest(cluster, input));
+        cluster.waitUntilIdle();
+
+        assertThat(callingNodeIds).containsExactlyInAnyOrder(0, 1, 2);
+        assertThat(listItems(cluster, "end")).containsExactly("valid end@a");
+        assertThat(listFailedItems(cluster))
+                .extracting(FailedItemClient.Item::exceptionClass)
+                .containsExactly("java.lang.StackOverflowError");
+    }
+
     /** The first replica's call overflows the stack, as one with interpreted frames can when the others do not. */
     @Test
+    @ExpectedFailure(issue = "GR7", message = "replicas that applied the item")
     void appliesAnItemWhoseCallOverflowsTheStackOfOneReplica() {
         AtomicInteger overflowingNodeId = new AtomicInteger(-1);
         var cluster = startCluster((environment, flow) -> flow.addKeyedStage("end", new RecordingStage("end") {
@@ -193,14 +219,16 @@ class GraphFailureTest {
                 if (item.equals("endless")) {
                     countFrames(Integer.MAX_VALUE);
                 } else if (overflowingNodeId.get() == environment.getNodeId()) {
-                    countFrames(300_000);
+                    throw new StackOverflowError();
                 }
             }
         }));
         Stream.of("deep", "endless").forEach(input -> sendRequest(cluster, input));
         cluster.getSimulation().advanceTime(Duration.ofSeconds(3));
 
-        assertThat(cluster.getMachines().sumMetric("keyed_applied_items")).isEqualTo(3);
+        assertThat(cluster.getMachines().sumMetric("keyed_applied_items"))
+                .as("replicas that applied the item")
+                .isEqualTo(3);
         assertThat(cluster.getMachines().listRunningNodes())
                 .allMatch(node -> node.listStateMismatches().isEmpty());
         assertThat(listItems(cluster, "end")).containsExactly("deep end@a");
