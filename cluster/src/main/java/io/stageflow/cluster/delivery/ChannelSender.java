@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -53,10 +54,9 @@ final class ChannelSender {
     private final OutboxSender.ItemQueue queue;
     private final ArrayDeque<ReadyRecord> readyRecords = new ArrayDeque<>();
 
-    /** Empty unless this is a bypass. The ids belong to {@link #partitioning}. */
-    private final Set<Integer> skippedPartitionIds;
+    /** Null unless this is a bypass. */
+    private final @Nullable SkippedKeys skippedKeys;
 
-    private final Partitioning partitioning;
     private @Nullable ChannelSender bypass;
     private boolean isClosed;
     private long readyBytes;
@@ -67,16 +67,15 @@ final class ChannelSender {
     private boolean isSending;
 
     ChannelSender(OutboxSender sender, OutboxSender.ItemQueue queue, int targetPartitionId) {
-        this(sender, queue, targetPartitionId, Set.of());
+        this(sender, queue, targetPartitionId, null);
     }
 
     private ChannelSender(
             OutboxSender sender,
             OutboxSender.ItemQueue queue,
             int targetPartitionId,
-            Set<Integer> skippedPartitionIds) {
-        this.skippedPartitionIds = skippedPartitionIds;
-        this.partitioning = sender.forwarder.membership.getMap().partitioning();
+            @Nullable SkippedKeys skippedKeys) {
+        this.skippedKeys = skippedKeys;
         this.sender = sender;
         this.queue = queue;
         this.targetPartitionId = targetPartitionId;
@@ -106,7 +105,7 @@ final class ChannelSender {
         isLoading = true;
         queue.addLoadedBytes(sizeBytes);
         String name = "outbox " + queue.position.getVertexName() + " " + queue.outbox.partitionId + " "
-                + targetPartitionId + (skippedPartitionIds.isEmpty() ? "" : " without " + skippedPartitionIds);
+                + targetPartitionId + (skippedKeys == null ? "" : " without " + skippedKeys.formatPartitionIds());
         ChannelLoad load = new ChannelLoad(queue.memory);
         Futures.handleResult(
                 sender.environment,
@@ -190,9 +189,7 @@ final class ChannelSender {
         for (int index = 0; index < routed.size(); index++) {
             PendingItem item = items.get(index);
             loadedSequence = startSequence + index;
-            if (!skippedPartitionIds.isEmpty()
-                    && skippedPartitionIds.contains(
-                            partitioning.findPartitionId(item.getItem().getKey()))) {
+            if (skippedKeys != null && skippedKeys.containsKey(item.getItem().getKey())) {
                 continue;
             }
             ForwardedRecord record = ForwardedRecord.newBuilder()
@@ -216,17 +213,19 @@ final class ChannelSender {
      * item.
      */
     private void updateBypass(Map<Integer, BatchOutcome> outcomes) {
-        Set<Integer> skippedIds = new TreeSet<>(skippedPartitionIds);
+        Set<Integer> failedIds = new TreeSet<>();
         outcomes.keySet().stream()
                 .filter(partitionId -> outcomes.get(partitionId) == BatchOutcome.BATCH_FAILED)
-                .forEach(skippedIds::add);
-        if (bypass != null && !bypass.skippedPartitionIds.equals(skippedIds)) {
+                .forEach(failedIds::add);
+        if (bypass != null
+                && !Objects.requireNonNull(bypass.skippedKeys).partitionIds().equals(failedIds)) {
             closeBypass();
         }
         if (bypass == null && failureCount >= BYPASS_FAILURE_COUNT) {
             Partitioning current = sender.forwarder.membership.getMap().partitioning();
             if (current.getRangeCount(targetPartitionId) > current.rootCount()) {
-                bypass = new ChannelSender(sender, queue, targetPartitionId, skippedIds);
+                bypass = new ChannelSender(
+                        sender, queue, targetPartitionId, new SkippedKeys(skippedKeys, current, failedIds));
                 bypass.loadedSequence = appliedSequence;
                 queue.requestLoad(targetPartitionId);
             }
