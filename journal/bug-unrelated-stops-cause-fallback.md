@@ -8,7 +8,7 @@ Leads of two independent testers, graph runtime and histories, confirmed in simu
 | A takeover waits for a service during two orderly stops of a holder | On SIGTERM, a node ends its attempts on the other holders |
 | A holder runs one record at a time, and another one cannot reach it | Answers to an exchange list the holders that the sender does not suspect. If the silent one is among them, the pass leaves the record for later |
 
-Shutdown hooks also run when a stage calls `System.exit`, which must still count, so the hook looks for that call in the threads' stacks.
+Shutdown hooks also run when a stage calls `System.exit`, which must still count, so the hook looks for the signal handler in the threads' stacks (bug-exit-on-virtual-thread.md).
 A stop takes up to 2 s longer. The exchange has two new fields, which earlier builds ignore.
 
 Wrong guess: that one restart of each holder, or failed links alone, would show the takeover cases. Both first tests passed without the fix, because only

@@ -17,7 +17,6 @@ import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
@@ -119,11 +118,7 @@ public final class NodeProcess {
 
     /** Shutdown hooks also run if a stage calls {@link System#exit}. That end must count against the stage's item. */
     private static void announceStop(ClusterNode<?> node) {
-        boolean isSignal = Thread.getAllStackTraces().values().stream()
-                .flatMap(Arrays::stream)
-                .noneMatch(frame -> frame.getClassName().equals(Runtime.class.getName())
-                        && frame.getMethodName().equals("exit"));
-        if (isSignal) {
+        if (ShutdownCause.isSignal()) {
             CompletableFuture.completedFuture(node)
                     .thenComposeAsync(ClusterNode::prepareStop, node.getEventLoop())
                     .completeOnTimeout(null, STOP_ANNOUNCEMENT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
