@@ -40,7 +40,7 @@ the emitted item through the old edges.
   If it dies, all undelivered requests of the affected sources wait for a holder with the new jar.
 - Two new fields and the method `list-vertices`. A graph with one keyed stage, such as mail, writes the same bytes as before.
 - The rejection and the method need format version 2. A node of 09183ccf still loses the items, so upgrade Stageflow before adding a stage.
-- Not covered: what a *command* emits passes the edges of its partition's leader, old or new.
+- Commands were covered later: see bug-added-stage-loses-command-items.md.
 
 ## Tests
 

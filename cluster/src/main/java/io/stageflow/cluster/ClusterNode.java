@@ -89,14 +89,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         groups = new MicroRaftGroups(environment, rpc, membership, stateMachine, new MapStateMachine());
         log = new ReplicatedLog(environment, rpc, membership);
         KeyWatchers watchers = new KeyWatchers(environment, rpc, membership, groups, stateMachine);
-        keyedClient = new PartitionClient(
-                environment,
-                membership,
-                groups,
-                log,
-                watchers,
-                stateMachine,
-                graph.keyedVertices().getFirst().name());
+        keyedClient = new PartitionClient(environment, membership, groups, log, watchers, stateMachine, graph);
         attempts = new AttemptJournal(environment);
         LocalPartitionOutputs outputs = new LocalPartitionOutputs(groups, stateMachine);
         deliveryForwarder = new DeliveryForwarder(environment, rpc, membership, groups, log.getRecordPush());

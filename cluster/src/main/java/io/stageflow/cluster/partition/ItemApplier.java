@@ -26,6 +26,7 @@ import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.metrics.Metrics;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -94,8 +95,7 @@ final class ItemApplier {
                 .forEach(record -> collector.accept(List.of(record.getKey()), record.getItems()));
         stageNames.forEach(stageName -> queues.add(createOutputPosition(stageName)));
         return stageNames.stream().allMatch(transaction::hasStage)
-                && (transaction.formatVersion < FormatVersions.FORMAT_2
-                        || laterStageNames.stream().allMatch(transaction::hasStage))
+                && hasLaterStages(transaction, laterStageNames)
                 && (batch.getReplayId() != 0
                         || queues.stream().noneMatch(queue -> OutboxTable.isFull(transaction.partition, queue)));
     }
@@ -180,7 +180,10 @@ final class ItemApplier {
         }
     }
 
-    /** Returns an empty result, and changes nothing, if the stage is not in effect or emits to a full queue. */
+    /**
+     * Returns an empty result, and changes nothing, if the stage is not in effect, or emits to a full queue or to a
+     * stage that is not in effect.
+     */
     CommandResult applyCommand(StageTransaction transaction, KeyedCommand command) {
         String stageName = command.getStageName().isEmpty()
                 ? transaction.version.getStages(0).getStageName()
@@ -194,7 +197,8 @@ final class ItemApplier {
             return result;
         }
         if (!state.emittedItems.isEmpty()
-                && OutboxTable.isFull(transaction.partition, createOutputPosition(stageName))) {
+                && (OutboxTable.isFull(transaction.partition, createOutputPosition(stageName))
+                        || !hasLaterStages(transaction, command.getLaterStageNamesList()))) {
             return CommandResult.getDefaultInstance();
         }
         commitCall(transaction, state, createLineage(command.getStream(), 0));
@@ -320,6 +324,11 @@ final class ItemApplier {
 
     private StageCalls<?> getStage(String stageName) {
         return Objects.requireNonNull(stages.get(stageName));
+    }
+
+    private static boolean hasLaterStages(StageTransaction transaction, Collection<String> stageNames) {
+        return transaction.formatVersion < FormatVersions.FORMAT_2
+                || stageNames.stream().allMatch(transaction::hasStage);
     }
 
     private static boolean keepsKey(GraphItem item, String key) {

@@ -15,6 +15,7 @@ import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.Placement;
+import io.stageflow.cluster.queue.StageRequirements;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +53,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
     private final KeyWatchers watchers;
     private final KeyedStateMachine stateMachine;
     private final String stageName;
+    private final Map<String, Set<String>> laterStageNamesByVertex;
     private final int nodeId;
 
     /** Owned by the event loop, and shared by the clients of all stages. */
@@ -62,6 +65,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
         long lastId;
     }
 
+    /** Creates the client of the first keyed stage of {@code graph}. */
     public PartitionClient(
             NodeEnvironment environment,
             Membership membership,
@@ -69,8 +73,9 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
             MessageLog log,
             KeyWatchers watchers,
             KeyedStateMachine stateMachine,
-            String stageName) {
-        this.stageName = stageName;
+            Graph<?> graph) {
+        this.stageName = graph.keyedVertices().getFirst().name();
+        this.laterStageNamesByVertex = StageRequirements.computeLaterStageNames(graph);
         this.commandIdsByPartition = new HashMap<>();
         this.stateMachine = stateMachine;
         this.eventLoop = environment.getEventLoop();
@@ -85,6 +90,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
     public PartitionClient(PartitionClient other, String stageName) {
         this.stageName = stageName;
         this.commandIdsByPartition = other.commandIdsByPartition;
+        this.laterStageNamesByVertex = other.laterStageNamesByVertex;
         this.stateMachine = other.stateMachine;
         this.eventLoop = other.eventLoop;
         this.nodeId = other.nodeId;
@@ -108,6 +114,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
                     .setStream(PartitionLayout.encodeStreamId(streamId))
                     .setCommandId(commandId)
                     .setStageName(stageName)
+                    .addAllLaterStageNames(laterStageNamesByVertex.getOrDefault(stageName, Set.of()))
                     .setLowestPendingId(commandIds.pendingIds.first())
                     .setKey(key)
                     .setCommand(ByteString.copyFrom(command));

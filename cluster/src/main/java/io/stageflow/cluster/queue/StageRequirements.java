@@ -34,26 +34,33 @@ public final class StageRequirements {
     private final Rpc rpc;
     private final Membership membership;
     private final boolean hasSeveralKeyedStages;
-    private final Map<String, Set<String>> laterStageNamesByVertex = new HashMap<>();
+    private final Map<String, Set<String>> laterStageNamesByVertex;
 
     public StageRequirements(Rpc rpc, Membership membership, Graph<?> graph) {
         this.rpc = rpc;
         this.membership = membership;
         this.hasSeveralKeyedStages = graph.keyedVertices().size() > 1;
-        for (Graph.Vertex vertex : graph.vertices().reversed()) {
-            Set<String> names = new TreeSet<>();
-            for (Graph.Edge edge : graph.listEdgesFrom(vertex.name())) {
-                names.addAll(getLaterStageNames(edge.to().name()));
-                if (edge.to() instanceof Graph.KeyedVertex) {
-                    names.add(edge.to().name());
-                }
-            }
-            laterStageNamesByVertex.put(vertex.name(), names);
-        }
+        this.laterStageNamesByVertex = computeLaterStageNames(graph);
         VertexNames ownNames = VertexNames.newBuilder()
                 .addAllNames(graph.vertices().stream().map(Graph.Vertex::name).toList())
                 .build();
         rpc.registerHandler(LIST_VERTICES, (_, _) -> CompletableFuture.completedFuture(Packet.of(ownNames)));
+    }
+
+    /** Returns the keyed stages that follow each vertex, by the vertex's name. */
+    public static Map<String, Set<String>> computeLaterStageNames(Graph<?> graph) {
+        Map<String, Set<String>> namesByVertex = new HashMap<>();
+        for (Graph.Vertex vertex : graph.vertices().reversed()) {
+            Set<String> names = new TreeSet<>();
+            for (Graph.Edge edge : graph.listEdgesFrom(vertex.name())) {
+                names.addAll(namesByVertex.getOrDefault(edge.to().name(), Set.of()));
+                if (edge.to() instanceof Graph.KeyedVertex) {
+                    names.add(edge.to().name());
+                }
+            }
+            namesByVertex.put(vertex.name(), names);
+        }
+        return namesByVertex;
     }
 
     /**

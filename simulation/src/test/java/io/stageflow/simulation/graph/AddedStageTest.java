@@ -6,6 +6,7 @@ import io.stageflow.cluster.partition.FailedItemClient;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.GraphBuilder;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.simulation.GraphSimulation;
 import io.stageflow.simulation.SimulatedCluster;
 import java.time.Duration;
@@ -60,6 +61,37 @@ class AddedStageTest {
 
         assertThat(listFailedItems()).extracting(FailedItemClient.Item::key).containsExactlyInAnyOrderElementsOf(KEYS);
         assertThat(listItems("end")).isEmpty();
+    }
+
+    @Test
+    void appliesTheItemsOfExactlyTheConfirmedCommands() {
+        upgradeNode(0);
+        List<String> confirmedKeys =
+                KEYS.stream().filter(key -> tryCommand(key, key)).toList();
+        assertThat(tryCommand(KEYS.getFirst(), ""))
+                .as("a command that emits nothing")
+                .isTrue();
+        cluster.getSimulation().advanceTime(Duration.ofSeconds(10));
+        upgradeNode(1);
+        upgradeNode(2);
+        cluster.waitUntilIdle();
+        assertThat(listItems("added")).hasSameSizeAs(confirmedKeys);
+        assertThat(listItems("end")).hasSameSizeAs(confirmedKeys);
+
+        KEYS.forEach(key -> assertThat(tryCommand(key, key)).isTrue());
+        cluster.waitUntilIdle();
+        assertThat(listItems("added")).hasSize(confirmedKeys.size() + KEYS.size());
+    }
+
+    /** Returns false if the partition refuses the command. */
+    private boolean tryCommand(String key, String item) {
+        return cluster.runCall(node -> node.getKeyedClient("first")
+                .executeCommand(key, Codec.TEXT.encode(item))
+                .thenApply(_ -> true)
+                .exceptionally(failure -> {
+                    assertThat(failure).hasCauseInstanceOf(UnavailableException.class);
+                    return false;
+                }));
     }
 
     private void upgradeNode(int nodeId) {

@@ -58,6 +58,16 @@ class RecordingStage implements KeyedStage<String> {
             this.keyFunction = keyFunction;
         }
 
+        /** Emits the command as an item, unless it is empty. */
+        @Override
+        public byte[] applyCommand(KeyedState state, byte[] command) {
+            if (command.length > 0) {
+                String item = new String(command, UTF_8);
+                emitItem(state, keyFunction.apply(item), item);
+            }
+            return command;
+        }
+
         @Override
         public Codec<String> getOutputCodec() {
             return Codec.TEXT;
