@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Switches the partitions that this node leads to its versions of the keyed stages, once all their members have the
- * same code. Then records the {@link FieldFingerprint}s in the same way. Owned by the event loop.
+ * same code and all nodes run this release. Then records the {@link FieldFingerprint}s in the same way. Owned by the
+ * event loop.
  */
 public final class VersionActivator {
     private static final RpcMethod<Empty, GraphVersion> GET_VERSION =
@@ -71,8 +72,9 @@ public final class VersionActivator {
 
     public void start() {
         environment.getEventLoop().scheduleRepeatedly(POLL_INTERVAL, () -> {
-            startActivations(listPartitions(versions::isOutdated), GET_VERSION, ownVersion);
-            if (membership.getMap().formatVersion() >= FormatVersions.FORMAT_2) {
+            // Any node queries any partition, and the previous release would misread the replies of a newer stage.
+            if (membership.getMap().formatVersion() >= FormatVersions.NEWEST) {
+                startActivations(listPartitions(versions::isOutdated), GET_VERSION, ownVersion);
                 startActivations(
                         listPartitions(versions::lacksFieldFingerprint),
                         GET_VERSION_WITH_FIELDS,

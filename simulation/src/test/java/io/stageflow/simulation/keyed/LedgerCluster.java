@@ -24,8 +24,7 @@ import java.util.function.Function;
 final class LedgerCluster {
     static final String KEY = "account";
 
-    private final ClusterMap map = SimulatedCluster.createMap(3);
-    final int partitionId = map.findPartitionId(KEY);
+    final int partitionId;
     final SimulatedCluster<ClusterNode<Integer>> machines;
     final Simulation simulation;
     final List<Throwable> haltCauses = new ArrayList<>();
@@ -39,7 +38,13 @@ final class LedgerCluster {
     }
 
     LedgerCluster(LedgerStage... stages) {
-        machines = new SimulatedCluster<>(1, 3, environment -> {
+        this(SimulatedCluster.createMap(3), stages);
+    }
+
+    /** Starts one node for each of {@code stages}. Further nodes of {@code map} stay down. */
+    LedgerCluster(ClusterMap map, LedgerStage... stages) {
+        partitionId = map.findPartitionId(KEY);
+        machines = new SimulatedCluster<>(1, map.nodes().size(), environment -> {
             ClusterNode<Integer> node = new ClusterNode<>(environment, map, createGraph());
             node.start();
             return node;

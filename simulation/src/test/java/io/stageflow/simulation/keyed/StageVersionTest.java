@@ -2,7 +2,9 @@ package io.stageflow.simulation.keyed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.core.graph.KeyedView;
+import io.stageflow.simulation.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +33,27 @@ class StageVersionTest {
         assertThat(cluster.machines.sumMetric("keyed_outdated_replicas")).isZero();
         assertThat(cluster.machines.listRunningNodes())
                 .allMatch(node -> node.listProblems().isEmpty());
+    }
+
+    @Test
+    void switchesNoPartitionWhileANodeMayRunThePreviousRelease() {
+        LedgerCluster mixedCluster = new LedgerCluster(
+                SimulatedCluster.createMap(4).withFormatVersion(FormatVersions.PARTITION_SPLITS),
+                new LedgerStage(),
+                new LedgerStage(),
+                new LedgerStage());
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            mixedCluster.restartNode(nodeId, new LedgerStage.WithFee());
+        }
+
+        // The old stage is refused if any partition of the node has switched.
+        mixedCluster.restartNode(0, new LedgerStage());
+        assertThat(mixedCluster.haltCauses).isEmpty();
+
+        mixedCluster.restartNode(0, new LedgerStage.WithFee());
+        mixedCluster.restartNode(3, new LedgerStage.WithFee());
+        assertThat(mixedCluster.machines.listRunningNodes()).hasSize(4);
+        assertThat(mixedCluster.machines.sumMetric("keyed_outdated_replicas")).isZero();
     }
 
     @Test
