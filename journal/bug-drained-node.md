@@ -20,5 +20,6 @@ epoch and no records. It needs no registration: partitions only require that it 
 **Cost:** a refusal takes 5 s, the wait for a new stream. No format changes. Partitions keep the last command results of such
 an id until the node's floor passes it. If the clock is behind the node's last epoch, only 16 random bits distinguish the ids of two processes.
 
-**APPEND:** with that fix, an APPEND that spans the drain gets `BYE [UNAVAILABLE]` instead of a tagged `NO`, because `AppendCommand`
-treats every failure of an upload as in doubt. `RefusedAppendTest` shows it.
+**APPEND:** with that fix, an APPEND that spans the drain got `BYE [UNAVAILABLE]` instead of a tagged `NO`, because `AppendCommand`
+treated every failure of an upload as in doubt. It now reads the rest of the literal after a failed write, and answers `NO` to that and to a commit
+that is refused as not stored. Test: `RefusedAppendTest`.

@@ -2,6 +2,7 @@ package io.stageflow.mail.imap;
 
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.graph.Source;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -36,6 +38,7 @@ final class AppendCommand {
 
     private static final int MAX_ADMISSION_ATTEMPT_COUNT = 5;
     private static final Duration ADMISSION_RETRY_DELAY = Duration.ofMillis(700);
+    private static final String NOT_STORED_TEXT = "[UNAVAILABLE] The message was not stored; try again later";
 
     private AppendCommand() {}
 
@@ -65,14 +68,12 @@ final class AppendCommand {
         MailboxReply target;
         try {
             reader.startLiteral();
-            for (long remainingBytes = sizeBytes; remainingBytes > 0; ) {
-                connection.setDeadline(UPLOAD_STALL_TIMEOUT);
-                ByteBuffer bytes = connection.readBytes(remainingBytes);
-                remainingBytes -= bytes.remaining();
-                MessageUploads.awaitCompletion(upload.writeBody(bytes));
-            }
+            boolean isUploaded = uploadLiteral(connection, upload, sizeBytes);
             reader.readNextLine();
             reader.expectEnd();
+            if (!isUploaded) {
+                throw ImapException.createNo(NOT_STORED_TEXT);
+            }
             folderId = client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_TARGET);
             target = prepareFolder(
                     client,
@@ -92,9 +93,17 @@ final class AppendCommand {
                 .setSizeBytes(sizeBytes)
                 .setReceivedEpochSeconds(date.toEpochSecond())
                 .setUtcOffsetSeconds(date.getOffset().getTotalSeconds());
-        // The message may appear despite a failure, so the IOException ends the connection without a NO (I3).
-        String queueId =
-                MessageUploads.awaitCompletion(MessageUploads.commitMessage(upload, account.mailbox(), command));
+        String queueId;
+        try {
+            queueId = MessageUploads.awaitCompletion(MessageUploads.commitMessage(upload, account.mailbox(), command));
+        } catch (IOException failure) {
+            if (failure.getCause() instanceof CompletionException wrapper
+                    && wrapper.getCause() instanceof RequestNotStoredException) {
+                throw ImapException.createNo(NOT_STORED_TEXT);
+            }
+            // The message may appear despite the failure, so the connection ends without a NO (I3).
+            throw failure;
+        }
         return ImapSession.formatCompletion(
                         "APPEND",
                         awaitResponseCode(client, folderId, target.getState().getLastUid() + 1, appendId))
@@ -116,6 +125,25 @@ final class AppendCommand {
         } catch (MailboxException rejection) {
             throw rejection.describeAsTarget();
         }
+    }
+
+    /** Consumes all {@code sizeBytes}, even after a failed write. Returns whether every write succeeded. */
+    private static boolean uploadLiteral(ImapConnection connection, Upload<Envelope> upload, long sizeBytes)
+            throws IOException {
+        boolean hasFailed = false;
+        for (long remainingBytes = sizeBytes; remainingBytes > 0; ) {
+            connection.setDeadline(UPLOAD_STALL_TIMEOUT);
+            ByteBuffer bytes = connection.readBytes(remainingBytes);
+            remainingBytes -= bytes.remaining();
+            if (!hasFailed
+                    && upload.writeBody(bytes)
+                            .handle((_, failure) -> failure != null)
+                            .join()) {
+                hasFailed = true;
+                upload.abort();
+            }
+        }
+        return !hasFailed;
     }
 
     /** The message has reached the mailbox, so a failure ends the connection without a NO. */

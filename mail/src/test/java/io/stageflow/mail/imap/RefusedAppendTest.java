@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.MailGraph;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** An APPEND whose message is on no disk gets NO, and its session continues. */
 class RefusedAppendTest {
     @Test
-    @ExpectedFailure(issue = "HB5", message = "line after * BYE")
     void answersRefusedCommit(@TempDir Path indexDirectory) throws IOException {
         try (ImapFixture fixture = new ImapFixture(indexDirectory)) {
             var source = fixture.runtime.getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE);
@@ -33,7 +31,6 @@ class RefusedAppendTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "HB5", message = "line after * BYE")
     void skipsLiteralAfterFailedWrite(@TempDir Path indexDirectory) throws IOException {
         try (ImapFixture fixture = new ImapFixture(indexDirectory)) {
             var source = fixture.runtime.getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE);
