@@ -102,7 +102,7 @@ final class CopyCommand {
     /** Throws {@code failure} if the COPY can be undone. Otherwise it completes the batch, or ends the session. */
     private void recoverBatch(MailboxCommand.Builder command, RuntimeException failure) throws IOException {
         MailboxCommand.CopyBatch batch = command.getCopyBatch();
-        if (failure instanceof MailboxException && newUids.isEmpty()) {
+        if (failure instanceof MailboxException && newUids.isEmpty() && !hasUnknownUids) {
             throw failure;
         }
         boolean hasSeveralBatches = batch.getIndex() > 0 || !batch.getIsLast();

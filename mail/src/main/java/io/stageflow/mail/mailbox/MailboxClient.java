@@ -74,12 +74,8 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
      */
     public MailboxReply runQuery(StateQuery.Builder query) {
         while (true) {
-            MailboxReply reply = sendQuery(query);
-            if (reply.getState().getPendingCopiesCount() > 0) {
-                reply.getState()
-                        .getPendingCopiesList()
-                        .forEach(copy -> abortCopy(query.getFolderId(), copy.getCopyId(), /* keepsCopies= */ true));
-            } else if (reply.getLacksUidValidity()) {
+            MailboxReply reply = sendQueryAndKeepCopies(query);
+            if (reply.getLacksUidValidity()) {
                 // This command changes nothing else.
                 executeCommand(MailboxCommand.newBuilder()
                         .setFolderId(query.getFolderId())
@@ -89,6 +85,26 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
                 return reply;
             }
         }
+    }
+
+    /** Returns a reply whose copies are all permanent. It does not wait for COPY commands that start later. */
+    private MailboxReply sendQueryAndKeepCopies(StateQuery.Builder query) {
+        MailboxReply reply = sendQuery(query);
+        while (reply.getState().getPendingCopiesCount() > 0) {
+            FolderState state = reply.getState();
+            state.getPendingCopiesList()
+                    .forEach(copy -> abortCopy(query.getFolderId(), copy.getCopyId(), /* keepsCopies= */ true));
+            MailboxReply nextReply = sendQuery(query);
+            if (nextReply.getState().getPendingCopiesCount() > 0
+                    && nextReply.getState().getCopyRemovalCount() == state.getCopyRemovalCount()
+                    && nextReply.getReplayCount() == reply.getReplayCount()) {
+                return reply.toBuilder()
+                        .setState(state.toBuilder().clearPendingCopies())
+                        .build();
+            }
+            reply = nextReply;
+        }
+        return reply;
     }
 
     /**

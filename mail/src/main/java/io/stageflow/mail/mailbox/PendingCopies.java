@@ -38,6 +38,7 @@ record PendingCopies(FolderState.Builder folder) {
         PendingCopy copy = removeCopy(copyId).orElseThrow(() -> new MailboxException(MailboxReply.Status.NO_SUCH_COPY));
         // An aborted COPY must not be continued.
         folder.clearLastCopyBatchId();
+        folder.setCopyRemovalCount(folder.getCopyRemovalCount() + 1);
         SequenceSet uids = SequenceSet.fromDeltas(copy.getUidsList());
         List<Long> batch = uids.isEmpty()
                 ? List.of()

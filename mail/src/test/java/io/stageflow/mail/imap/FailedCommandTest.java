@@ -12,6 +12,7 @@ import io.stageflow.mail.proto.MailboxCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -81,6 +82,47 @@ class FailedCommandTest {
         assertThat(client.tryCommand("COPY 1:* Junk"))
                 .containsPattern(isBatchApplied ? "tag OK COPY" : "tag OK \\[COPYUID \\d+ 1:1024 1:1024]");
         assertJunkCount(1024);
+    }
+
+    @Test
+    void copyGetsNoRefusalAfterAPermanentFirstBatchWhoseReplyWasLost() throws IOException {
+        fixture.requests.interceptBatch(0, sendRequest -> {
+            sendRequest.get().join();
+            assertJunkCount(256);
+            otherClient.runCommand("STORE 257 +FLAGS.SILENT (\\Deleted)");
+            otherClient.runCommand("EXPUNGE");
+            return ImapFixture.createUnavailableReply();
+        });
+
+        client.sendLine("tag COPY 1:* Junk\nnext LOGOUT");
+
+        assertThat(client.readUntil("* BYE")).doesNotContain("tag ");
+        assertJunkCount(256);
+    }
+
+    @Test
+    void readerDoesNotWaitForCopiesThatStartAfterItsQuery() throws IOException {
+        AtomicInteger copyCount = new AtomicInteger();
+        for (int index = 0; index < 100; index++) {
+            fixture.requests.interceptQuery(
+                    query -> query.getFolderId() == Folders.JUNK.getFolderId(),
+                    runBefore(() -> startCopy(copyCount.incrementAndGet())));
+        }
+
+        assertJunkCount(1);
+    }
+
+    @Test
+    void readerOmitsCopiesThatWereRemovedAfterItsQuery() throws IOException {
+        startCopy(1);
+        fixture.requests.interceptCommand(MailboxCommand::hasAbortCopy, runBefore(() -> {
+            MailboxCommand.Builder abort = MailboxCommand.newBuilder().setFolderId(Folders.JUNK.getFolderId());
+            abort.getAbortCopyBuilder().setCopyId(1);
+            fixture.executeAtOffset(0, abort);
+            return startCopy(2);
+        }));
+
+        assertThat(otherClient.runCommand("STATUS Junk (MESSAGES UIDNEXT)")).contains("(MESSAGES 1 UIDNEXT 3)");
     }
 
     @Test
@@ -225,6 +267,17 @@ class FailedCommandTest {
         fixture.requests.interceptBatch(0, _ -> ImapFixture.createUnavailableReply());
         assertThat(client.tryCommand("FETCH 1 BODY[]"))
                 .contains("* 1 FETCH (UID 1 FLAGS (\\Recent))\ntag NO [UNAVAILABLE]");
+    }
+
+    /** Applies a first batch that copies one message to Junk. */
+    private byte[] startCopy(long copyId) {
+        return fixture.executeAtOffset(
+                0,
+                MailboxCommand.newBuilder()
+                        .setFolderId(Folders.INBOX.getFolderId())
+                        .addUids(1)
+                        .setCopyToFolderId(Folders.JUNK.getFolderId())
+                        .setCopyBatch(MailboxCommand.CopyBatch.newBuilder().setCopyId(copyId)));
     }
 
     private void assertJunkCount(int expectedCount) throws IOException {
