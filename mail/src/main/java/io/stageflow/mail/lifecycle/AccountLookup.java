@@ -41,9 +41,21 @@ public record AccountLookup(AccountRegistry registry, UserDirectory directory) {
                         0);
     }
 
-    /** Returns the mailbox that was last assigned to the address {@code name}, or else {@code name} as a key. */
+    /**
+     * Returns the mailbox that was last assigned to the address {@code name}, or else {@code name} as a key. Fails if
+     * an LDAP address had several: lookups do not show which entry had it last.
+     */
     public String findFormerMailbox(String name) {
         List<String> spellings = UserDirectory.listSpellings(name);
+        List<String> ldapMailboxes = spellings.stream()
+                .flatMap(spelling -> registry.listLdapMailboxes(spelling).stream())
+                .distinct()
+                .toList();
+        if (ldapMailboxes.size() > 1) {
+            throw new IllegalArgumentException(
+                    "%s has no user, and had several mailboxes=%s. Name one with --key, which also reaches that of a renamed user."
+                            .formatted(name, ldapMailboxes));
+        }
         return spellings.stream()
                 .flatMap(spelling -> registry.findLastMailbox(spelling).stream())
                 .findFirst()

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.slf4j.LoggerFactory;
 
@@ -76,6 +77,21 @@ public final class AccountRegistry {
         return decodeHistory(getRegister(address).readValue()).reversed().stream()
                 .findFirst()
                 .map(Assignment::getMailbox);
+    }
+
+    /**
+     * Returns the mailboxes of all known users of {@code address}, or none unless the last recorded one is an LDAP
+     * entry.
+     */
+    public List<String> listLdapMailboxes(String address) {
+        List<Assignment> history = decodeHistory(getRegister(address).readValue());
+        return LdapAccounts.endsWithEntry(history)
+                ? Stream.concat(
+                                Stream.of(address).filter(mailbox -> countMessages(mailbox) > 0),
+                                history.stream().map(Assignment::getMailbox))
+                        .distinct()
+                        .toList()
+                : List.of();
     }
 
     /**

@@ -21,7 +21,7 @@ public final class LdapAccounts {
      */
     public record User(String entryId, List<String> addresses, long createdEpochMillis, long modifiedEpochMillis) {}
 
-    private record CachedMailbox(String entryId, String address, String mailbox) {}
+    private record CachedMailbox(String entryId, List<String> addresses, String mailbox) {}
 
     static final String ENTRY_PREFIX = "Id:";
     private static final int CACHE_SLOT_COUNT = 1 << 15;
@@ -46,7 +46,7 @@ public final class LdapAccounts {
         CachedMailbox cached = cache.get(getSlotIndex(user));
         return cached != null
                         && cached.entryId().equals(user.entryId())
-                        && cached.address().equals(user.addresses().getFirst())
+                        && cached.addresses().equals(user.addresses())
                         && !mayBeReattached(user)
                 ? cached.mailbox()
                 : null;
@@ -60,10 +60,8 @@ public final class LdapAccounts {
                     current -> current.isEmpty() ? ByteString.copyFromUtf8(assignMailbox(user)) : current);
         }
         String mailbox = value.toStringUtf8();
-        recordRename(user, mailbox);
-        cache.set(
-                getSlotIndex(user),
-                new CachedMailbox(user.entryId(), user.addresses().getFirst(), mailbox));
+        user.addresses().forEach(address -> recordAddress(user, address, mailbox));
+        cache.set(getSlotIndex(user), new CachedMailbox(user.entryId(), user.addresses(), mailbox));
         return mailbox;
     }
 
@@ -109,16 +107,17 @@ public final class LdapAccounts {
     }
 
     /**
-     * Makes {@code user} the last user of its first address. Until the scan ends, another entry may own the mail there.
+     * Adds {@code user} to the history of its first address, or of another one that a different entry had. Until the
+     * scan ends, another entry may own the mail there.
      */
-    private void recordRename(User user, String mailbox) {
-        String address = user.addresses().getFirst();
-        if (!AccountRegistry.getFirstAddress(mailbox).equals(address)
-                && findMailbox(
-                                AccountRegistry.decodeHistory(
-                                        registry.getRegister(address).readStaleValue()),
-                                user)
-                        .isEmpty()
+    private void recordAddress(User user, String address, String mailbox) {
+        if (AccountRegistry.getFirstAddress(mailbox).equals(address)) {
+            return;
+        }
+        List<Assignment> knownHistory =
+                AccountRegistry.decodeHistory(registry.getRegister(address).readStaleValue());
+        if ((address.equals(user.addresses().getFirst()) || endsWithEntry(knownHistory))
+                && findMailbox(knownHistory, user).isEmpty()
                 && isScanComplete()) {
             registry.updateHistory(address, history -> {
                 if (findMailbox(history, user).isEmpty()) {
@@ -126,6 +125,10 @@ public final class LdapAccounts {
                 }
             });
         }
+    }
+
+    static boolean endsWithEntry(List<Assignment> history) {
+        return !history.isEmpty() && !history.getLast().getEntryId().isEmpty();
     }
 
     private String assignMailbox(User user) {
