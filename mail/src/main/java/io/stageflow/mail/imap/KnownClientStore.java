@@ -7,7 +7,6 @@ import java.util.HexFormat;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -17,13 +16,10 @@ import java.util.stream.IntStream;
  */
 public final class KnownClientStore implements LoginThrottle.KnownClients {
     private static final int MAX_CONCURRENT_UPDATE_COUNT = 256;
-    private static final int CACHE_SLOT_COUNT = 1 << 16;
 
     private final AccountRegistry registry;
     private final Executor updateExecutor;
     private final Semaphore updatePermits = new Semaphore(MAX_CONCURRENT_UPDATE_COUNT);
-    /** By account, the combined key that this node has stored last. */
-    private final AtomicLongArray storedKeys = new AtomicLongArray(CACHE_SLOT_COUNT);
 
     public KnownClientStore(AccountRegistry registry, Executor updateExecutor) {
         this.registry = registry;
@@ -34,15 +30,12 @@ public final class KnownClientStore implements LoginThrottle.KnownClients {
     @Override
     public void addClient(long accountKey, long clientKey) {
         long combinedKey = LoginLimits.combineKeys(accountKey, clientKey);
-        int slotIndex = Math.floorMod(accountKey, CACHE_SLOT_COUNT);
-        if (storedKeys.get(slotIndex) == combinedKey || !updatePermits.tryAcquire()) {
+        if (!updatePermits.tryAcquire()) {
             return;
         }
         updateExecutor.execute(() -> {
             try {
-                if (containsHash(updateHashes(accountKey, hashes -> addHash(hashes, combinedKey)), combinedKey)) {
-                    storedKeys.set(slotIndex, combinedKey);
-                }
+                updateHashes(accountKey, hashes -> addHash(hashes, combinedKey));
             } finally {
                 updatePermits.release();
             }
@@ -63,17 +56,22 @@ public final class KnownClientStore implements LoginThrottle.KnownClients {
         }
     }
 
+    /** Puts the hash first, so that the client with the oldest login is evicted. */
     private static ByteString addHash(ByteString hashes, long combinedKey) {
-        int retainedSizeBytes = Math.min(hashes.size(), (LoginLimits.MAX_KNOWN_CLIENT_COUNT - 1) * Integer.BYTES);
-        return containsHash(hashes, combinedKey)
-                ? hashes
-                : ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(0, Long.hashCode(combinedKey)))
-                        .concat(hashes.substring(0, retainedSizeBytes));
+        ByteBuffer buffer = ByteBuffer.allocate(LoginLimits.MAX_KNOWN_CLIENT_COUNT * Integer.BYTES);
+        IntStream.concat(IntStream.of(Long.hashCode(combinedKey)), streamHashes(hashes))
+                .distinct()
+                .limit(LoginLimits.MAX_KNOWN_CLIENT_COUNT)
+                .forEach(buffer::putInt);
+        return ByteString.copyFrom(buffer.flip());
     }
 
     private static boolean containsHash(ByteString hashes, long combinedKey) {
+        return streamHashes(hashes).anyMatch(hash -> hash == Long.hashCode(combinedKey));
+    }
+
+    private static IntStream streamHashes(ByteString hashes) {
         ByteBuffer buffer = ByteBuffer.wrap(hashes.toByteArray());
-        return IntStream.range(0, hashes.size() / Integer.BYTES)
-                .anyMatch(index -> buffer.getInt(index * Integer.BYTES) == Long.hashCode(combinedKey));
+        return IntStream.range(0, hashes.size() / Integer.BYTES).map(index -> buffer.getInt(index * Integer.BYTES));
     }
 }
