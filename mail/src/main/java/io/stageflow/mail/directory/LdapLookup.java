@@ -47,6 +47,7 @@ final class LdapLookup {
     private final LdapUserStore.Options options;
     private final List<LdapServers> allServers;
     private final List<LdapServers> mainServers;
+    private final boolean expandsGroups;
     private final List<Match> matches = new ArrayList<>();
     private final Set<String> visitedEntries = new HashSet<>();
     private final Set<List<String>> visitedReferences = new HashSet<>();
@@ -55,7 +56,12 @@ final class LdapLookup {
 
     /** The lookup starts at the first of {@code allServers}. */
     LdapLookup(LdapUserStore.Options options, List<LdapServers> allServers) {
+        this(options, allServers, /* expandsGroups= */ true);
+    }
+
+    LdapLookup(LdapUserStore.Options options, List<LdapServers> allServers, boolean expandsGroups) {
         this.options = options;
+        this.expandsGroups = expandsGroups;
         this.allServers = allServers;
         this.mainServers = List.of(allServers.getFirst());
     }
@@ -142,7 +148,7 @@ final class LdapLookup {
             if (!visitedEntries.add(entry.getDN())) {
                 continue;
             }
-            if (isGroup(entry)) {
+            if (expandsGroups && isGroup(entry)) {
                 collectMembers(servers, entry);
             } else if (isUser(entry)) {
                 matches.add(new Match(entry, servers));

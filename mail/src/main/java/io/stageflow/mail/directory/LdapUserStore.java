@@ -107,9 +107,17 @@ public final class LdapUserStore implements UserStore {
 
     @Override
     public List<User> findUsers(List<String> addresses) throws IOException {
+        return runLookup(new LdapLookup(options, allServers), addresses);
+    }
+
+    @Override
+    public List<User> findLoginUsers(List<String> addresses) throws IOException {
+        return runLookup(new LdapLookup(options, allServers, /* expandsGroups= */ false), addresses);
+    }
+
+    private List<User> runLookup(LdapLookup lookup, List<String> addresses) throws IOException {
         try {
-            return new LdapLookup(options, allServers)
-                    .findUsers(addresses).stream().<User>map(LdapUser::new).toList();
+            return lookup.findUsers(addresses).stream().<User>map(LdapUser::new).toList();
         } catch (LDAPException failure) {
             throw new IOException(failure.getMessage(), failure);
         }

@@ -84,6 +84,9 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
 
     @Override
     public CompletableFuture<Optional<String>> findRenamedUser(String address, long fingerprint) {
+        if (store.hasAccountIds()) {
+            return UserDirectory.super.findRenamedUser(address, fingerprint);
+        }
         return findUsers(domains.listSpellings(address), loginPool)
                 .thenApply(users -> users.stream()
                         .filter(user -> users.size() == 1 && user.getCredentialVersion() == fingerprint)
@@ -120,16 +123,21 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
     /** Returns the only user with the login name {@code userName}. */
     CompletableFuture<Optional<User>> findUser(String userName) {
         List<String> spellings = domains.listSpellings(Addresses.normalizeAddress(userName));
-        return findUsers(spellings, loginPool).thenApply(users -> {
-            List<User> owners = users.stream()
-                    .filter(user -> user.getAddresses().stream().anyMatch(spellings::contains))
-                    .toList();
-            return owners.size() == 1 ? Optional.of(owners.getFirst()) : Optional.empty();
-        });
+        return callStore(selectExecutor(spellings, loginPool), () -> store.findLoginUsers(spellings))
+                .thenApply(users -> {
+                    List<User> owners = users.stream()
+                            .filter(user -> user.getAddresses().stream().anyMatch(spellings::contains))
+                            .toList();
+                    return owners.size() == 1 ? Optional.of(owners.getFirst()) : Optional.empty();
+                });
     }
 
     private CompletableFuture<List<User>> findUsers(List<String> keys, Executor pool) {
-        return callStore(keys.isEmpty() || store.isInMemory() ? Runnable::run : pool, () -> store.findUsers(keys));
+        return callStore(selectExecutor(keys, pool), () -> store.findUsers(keys));
+    }
+
+    private Executor selectExecutor(List<String> keys, Executor pool) {
+        return keys.isEmpty() || store.isInMemory() ? Runnable::run : pool;
     }
 
     private CompletableFuture<Optional<CompletableFuture<Account>>> checkLogin(

@@ -41,6 +41,11 @@ public interface UserStore extends AutoCloseable {
     /** Returns the user, or the users of the alias, at the first of {@code addresses} that has any. */
     List<User> findUsers(List<String> addresses) throws IOException;
 
+    /** Like {@link #findUsers}, but may omit the members of a group, whose address is no login name. */
+    default List<User> findLoginUsers(List<String> addresses) throws IOException {
+        return findUsers(addresses);
+    }
+
     /** Whether {@link #findUsers} returns without waiting, and may therefore run on an event loop. */
     default boolean isInMemory() {
         return false;

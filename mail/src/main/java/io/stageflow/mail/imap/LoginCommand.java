@@ -25,7 +25,8 @@ record LoginCommand(ImapContext context, ImapConnection connection) {
         String password = credentials.get(1);
         UserDirectory directory = context.directory();
         // All login names of an account share its limits. As a local part, its id is not converted like a domain.
-        String accountName = awaitDirectory(directory.findAccountId(userName))
+        String accountName = context.loginThrottle()
+                .runLookup(connection.getClientAddress(), () -> awaitDirectory(directory.findAccountId(userName)))
                 .map(id -> id + "@")
                 .orElse(userName);
         // The throttle's permits are free again before the account's partition must answer.

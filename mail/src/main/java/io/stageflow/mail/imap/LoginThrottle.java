@@ -86,6 +86,13 @@ public final class LoginThrottle {
         }
     }
 
+    /** Runs a {@code lookup} that precedes an attempt. It counts among the client's concurrent attempts. Blocks. */
+    <T> T runLookup(InetAddress clientAddress, Supplier<T> lookup) {
+        try (var _ = clientPermits.acquirePermit(createKey(clientAddress.getAddress()))) {
+            return lookup.get();
+        }
+    }
+
     public synchronized double getFailureCount() {
         return (double) failureCount;
     }

@@ -374,6 +374,21 @@ class LdapUserStoreTest {
     }
 
     @Test
+    void readsNoGroupMemberForALogin() throws IOException {
+        Server server = new Server(
+                "",
+                formatEntry("invalid", "person", "sn: Example", "mailLocalAddress: invalid@a.test"),
+                formatEntry("team", "groupOfNames", "mail: team@a.test", "member: cn=invalid,o=test"));
+        try (TestProcess _ = server.startProcess()) {
+            StoredDirectory directory = openDirectory(server.url);
+            // The member has no mailbox attribute, so each lookup that reads it fails.
+            assertUnavailable(directory, "team@a.test");
+            assertThat(directory.findAccountId("team@a.test").join()).isEmpty();
+            assertThat(directory.authenticate("team@a.test", "secret").join()).isEmpty();
+        }
+    }
+
+    @Test
     void findsAnAccountByItsIdUntilItsEntryIsDeleted() throws Exception {
         Server server = new Server("", formatUser("bob"));
         try (TestProcess _ = server.startProcess();

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,6 +100,61 @@ class AccountLockoutTest {
             }
         }
         assertThat(checkCount).hasValue(LoginLimits.PAIR_BURST_COUNT);
+    }
+
+    @Test
+    void limitsTheConcurrentLookupsOfAClient(@TempDir Path indexDirectory) throws IOException {
+        AtomicLong lookupCount = new AtomicLong();
+        AtomicLong maxLookupCount = new AtomicLong();
+        UserDirectory directory = new UserDirectory() {
+            @Override
+            public CompletableFuture<List<Account>> resolveRecipient(String address) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public CompletableFuture<Optional<String>> findAccountId(String userName) {
+                maxLookupCount.accumulateAndGet(lookupCount.incrementAndGet(), Math::max);
+                return CompletableFuture.supplyAsync(
+                        () -> {
+                            lookupCount.decrementAndGet();
+                            return Optional.empty();
+                        },
+                        CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS));
+            }
+
+            @Override
+            public CompletableFuture<Optional<Account>> authenticate(String userName, String password) {
+                return CompletableFuture.completedFuture(Optional.of(new Account(userName, 0)));
+            }
+        };
+        try (ImapFixture fixture = new ImapFixture(indexDirectory, directory)) {
+            List<ImapFixture.Client> clients = new ArrayList<>();
+            for (int index = 0; index < 2 * LoginThrottle.MAX_CONCURRENT_ATTEMPT_COUNT; index++) {
+                clients.add(fixture.connectClient());
+            }
+            for (ImapFixture.Client client : clients) {
+                client.sendLine("tag LOGIN ann@example.test secret");
+            }
+            for (ImapFixture.Client client : clients) {
+                assertThat(client.readUntil("tag ")).contains("tag OK");
+            }
+        }
+        assertThat(maxLookupCount).hasValueLessThanOrEqualTo(LoginThrottle.MAX_CONCURRENT_ATTEMPT_COUNT);
+    }
+
+    @Test
+    void storesTheClientsOfTheLatestLoginsOnAllNodes() {
+        AccountRegistry registry = new AccountRegistry(runtime.getKeyedClient());
+        KnownClientStore firstStore = new KnownClientStore(registry, Runnable::run);
+        KnownClientStore secondStore = new KnownClientStore(registry, Runnable::run);
+        for (long clientKey = 2; clientKey <= 5; clientKey++) {
+            firstStore.addClient(7, 1);
+            secondStore.addClient(7, clientKey);
+        }
+        assertThat(List.of(1L, 2L, 3L, 4L, 5L))
+                .filteredOn(clientKey -> firstStore.containsClient(7, clientKey))
+                .containsExactly(1L, 3L, 4L, 5L);
     }
 
     private LoginThrottle createThrottle() {
