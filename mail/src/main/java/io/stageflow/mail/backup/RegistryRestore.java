@@ -9,7 +9,6 @@ import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.RegistryTransfer;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,13 +34,18 @@ record RegistryRestore(StoredMailClient client, TransferJobs jobs, SnapshotSet b
                         RegisterImages.newBuilder()
                                 .addAllRegisters(page.getRegistersList())
                                 .build()));
-        List<RegisterImage> renames = new ArrayList<>();
+        DetachedMailboxes.Builder detached = DetachedMailboxes.newBuilder();
         for (List<RegisterImage> page : imagesByName.values().stream()
                 .gather(Gatherers.windowFixed(MAX_PAGE_LENGTH))
                 .toList()) {
-            renames.addAll(restoreRegisters(RegisterImages.newBuilder().addAllRegisters(page), confirmedAddresses));
+            detached.mergeFrom(restoreRegisters(RegisterImages.newBuilder().addAllRegisters(page), confirmedAddresses));
         }
-        restoreRenames(imagesByName.values(), renames);
+        restoreRenames(imagesByName.values(), detached.getRenamesList(), confirmedAddresses)
+                .forEach(detached::removeMailboxesByAddress);
+        detached.getMailboxesByAddressMap()
+                .forEach((address, mailbox) -> jobs.reportWarning(
+                        "%s has an empty mailbox, because its password hash does not identify the user of the backup. If it is the same person, run: directory attach %<s %s"
+                                .formatted(address, mailbox)));
         client.channel().sendName("/restore/registry-end", backup.computeId(), Boolean.class);
     }
 
@@ -85,34 +89,43 @@ record RegistryRestore(StoredMailClient client, TransferJobs jobs, SnapshotSet b
         }
     }
 
-    /** Returns the registers whose users may have been renamed since the backup. */
-    private List<RegisterImage> restoreRegisters(RegisterImages.Builder page, Set<String> confirmedAddresses)
+    /** Returns the detached mailboxes, and the registers whose users may have been renamed since the backup. */
+    private DetachedMailboxes restoreRegisters(RegisterImages.Builder page, Set<String> confirmedAddresses)
             throws IOException {
         page.getRegistersBuilderList().stream()
                 .filter(register -> register.hasUserFingerprint()
                         && confirmedAddresses.contains(UserDirectory.normalizeUserName(register.getName())))
                 .forEach(RegisterImage.Builder::clearUserFingerprint);
-        DetachedMailboxes detached =
-                DetachedMailboxes.parseFrom(client.sendMessage("/restore/registers", page.build()));
-        detached.getMailboxesByAddressMap()
-                .forEach((address, mailbox) -> jobs.reportWarning(
-                        "%s has an empty mailbox, because its password hash does not identify the user of the backup. If it is the same person, run: directory attach %<s %s"
-                                .formatted(address, mailbox)));
-        return detached.getRenamesList();
+        return DetachedMailboxes.parseFrom(client.sendMessage("/restore/registers", page.build()));
     }
 
-    /** As in a user file, a rename needs one former user, and a new address that had no account. */
-    private void restoreRenames(Collection<RegisterImage> images, List<RegisterImage> candidates) {
+    /**
+     * Returns the new addresses. A rename needs one former user, and a new address whose account in the backup, if any,
+     * is another user's.
+     */
+    private List<String> restoreRenames(
+            Collection<RegisterImage> images, List<RegisterImage> candidates, Set<String> confirmedAddresses) {
         Map<String, List<RegisterImage>> candidatesByNewAddress = candidates.stream()
                 .collect(Collectors.groupingBy(rename -> UserDirectory.normalizeUserName(rename.getNewAddress())));
-        images.stream()
-                .filter(image -> image.hasUserFingerprint()
-                        && RegistryTransfer.findAssignedMailbox(image).isPresent())
-                .forEach(image -> candidatesByNewAddress.remove(UserDirectory.normalizeUserName(image.getName())));
-        candidatesByNewAddress.values().stream()
+        for (RegisterImage image : images) {
+            if (image.hasUserFingerprint()
+                    && RegistryTransfer.findAssignedMailbox(image).isPresent()) {
+                candidatesByNewAddress.computeIfPresent(
+                        UserDirectory.normalizeUserName(image.getName()),
+                        (address, renames) -> renames.stream()
+                                .filter(rename -> rename.getName().equals(image.getName())
+                                        || (rename.getUserFingerprint() != image.getUserFingerprint()
+                                                && !confirmedAddresses.contains(address)))
+                                .toList());
+            }
+        }
+        List<RegisterImage> uniqueRenames = candidatesByNewAddress.values().stream()
                 .filter(renames -> renames.size() == 1)
-                .forEach(renames -> client.sendMessage(
-                        "/restore/registers",
-                        RegisterImages.newBuilder().addAllRegisters(renames).build()));
+                .map(List::getFirst)
+                .toList();
+        uniqueRenames.forEach(rename -> client.sendMessage(
+                "/restore/registers",
+                RegisterImages.newBuilder().addRegisters(rename).build()));
+        return uniqueRenames.stream().map(RegisterImage::getNewAddress).toList();
     }
 }

@@ -95,23 +95,34 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
                     && directory.findUserFingerprint(image.getName()).join().isEmpty()) {
                 transfer.reserveMailbox(image.getName());
             }
-            if (!image.hasUserFingerprint() || !mayHaveAnotherUser(image)) {
+            if (!image.hasUserFingerprint()) {
                 continue;
             }
-            boolean hasUser = directory.findMailbox(image.getName()).join().isPresent();
+            Optional<String> newAddress = findNewAddress(image);
+            if (newAddress.isEmpty() && !mayHaveAnotherUser(image)) {
+                continue;
+            }
+            boolean hasUser = newAddress.isEmpty()
+                    && directory.findMailbox(image.getName()).join().isPresent();
             long removedFingerprint = hasUser ? 0 : image.getUserFingerprint();
             transfer.detachMailbox(image.getName(), removedFingerprint)
                     .filter(_ -> hasUser)
                     .ifPresent(mailbox -> detached.putMailboxesByAddress(image.getName(), mailbox));
-            if (removedFingerprint != 0) {
-                directory
-                        .findRenamedUser(image.getName(), removedFingerprint)
-                        .join()
-                        .ifPresent(
-                                address -> detached.addRenames(image.toBuilder().setNewAddress(address)));
-            }
+            newAddress.ifPresent(
+                    address -> detached.addRenames(image.toBuilder().setNewAddress(address)));
         }
         return detached.build();
+    }
+
+    /** Another form of the domain is a new address too, because each form has its own register. */
+    private Optional<String> findNewAddress(RegisterImage image) {
+        return image.getUserFingerprint() == 0
+                        || RegistryTransfer.findAssignedMailbox(image).isEmpty()
+                ? Optional.empty()
+                : directory
+                        .findRenamedUser(image.getName(), image.getUserFingerprint())
+                        .join()
+                        .filter(address -> !address.equals(image.getName()));
     }
 
     private boolean mayHaveAnotherUser(RegisterImage image) {

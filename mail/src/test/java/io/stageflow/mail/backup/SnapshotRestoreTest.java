@@ -14,9 +14,11 @@ import io.stageflow.core.graph.KeyDirectory;
 import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.testing.InMemoryRuntime;
+import io.stageflow.mail.directory.FileUserStore;
 import io.stageflow.mail.directory.LdapUserStore;
 import io.stageflow.mail.directory.LocalDomains;
 import io.stageflow.mail.directory.StoredDirectory;
+import io.stageflow.mail.directory.UserStore;
 import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.mail.lifecycle.MailboxInventory;
 import io.stageflow.mail.lifecycle.RestoreTarget;
@@ -39,6 +41,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableSet;
@@ -53,14 +56,18 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Backs up and restores in-memory clusters that share an LDAP server. */
+/** Backs up and restores in-memory clusters that share an LDAP server, or have user files. */
 class SnapshotRestoreTest {
     private static final String ANN = "ann@a.test";
+    private static final LocalDomains DOMAINS = new LocalDomains(Set.of("a.test", "bücher.test"), ANN);
     private static final List<String> ADDRESSES =
             IntStream.range(0, 24).mapToObj("user%d@a.test"::formatted).toList();
 
     @TempDir
     Path backupDirectory;
+
+    @TempDir
+    Path userDirectory;
 
     private final List<String> reports = new CopyOnWriteArrayList<>();
     private InMemoryDirectoryServer ldapServer;
@@ -182,6 +189,58 @@ class SnapshotRestoreTest {
         assertThat(reports).anyMatch(report -> report.contains("has no copy left"));
     }
 
+    @Test
+    void keepsTheMailboxOfAUserWithAnotherFormOfTheDomain() throws Exception {
+        original = replaceCluster(original, formatUser(ANN, "a") + formatUser("uwe@bücher.test", "u"));
+        original.deliverMessage(original.resolveMailbox("uwe@bücher.test"));
+        writeBackup(KeyShard.ALL);
+        rebuilt = replaceCluster(rebuilt, formatUser(ANN, "a") + formatUser("uwe@xn--bcher-kva.test", "u"));
+
+        restoreBackup();
+
+        assertThat(rebuilt.countMessages("uwe@xn--bcher-kva.test")).isOne();
+    }
+
+    @Test
+    void keepsTheMailboxOfAUserWhoWasRenamedToARemovedUsersAddress() throws Exception {
+        prepareRenameToReusedAddress();
+
+        restoreBackup();
+
+        assertThat(rebuilt.countMessages(ANN)).isOne();
+        assertThat(rebuilt.resolveMailbox(ANN)).isEqualTo("bob@a.test");
+        assertThat(reports).noneMatch(report -> report.contains("has an empty mailbox"));
+    }
+
+    @Test
+    void prefersAConfirmedAddressToARename() throws Exception {
+        prepareRenameToReusedAddress();
+
+        restoreBackup(ANN);
+
+        assertThat(rebuilt.countMessages(ANN)).isOne();
+        assertThat(rebuilt.resolveMailbox(ANN)).isEqualTo(ANN);
+    }
+
+    private void prepareRenameToReusedAddress() throws Exception {
+        original = replaceCluster(original, formatUser(ANN, "a") + formatUser("bob@a.test", "b"));
+        original.deliverMessage(original.resolveMailbox(ANN));
+        original.deliverMessage(original.resolveMailbox("bob@a.test"));
+        writeBackup(KeyShard.ALL);
+        rebuilt = replaceCluster(rebuilt, formatUser(ANN, "b") + "alias bob@a.test " + ANN + "\n");
+    }
+
+    private Cluster replaceCluster(Cluster previous, String userLines) throws IOException {
+        previous.directory.close();
+        Path file = Files.writeString(
+                Files.createTempDirectory(userDirectory, "node").resolve("users.txt"), userLines);
+        return new Cluster(new FileUserStore(file, file.resolveSibling("users.index"), DOMAINS));
+    }
+
+    private static String formatUser(String address, String hashCharacter) {
+        return "user " + address + " $2b$04$" + hashCharacter.repeat(53) + "\n";
+    }
+
     private void addEntry(String address) throws Exception {
         ldapServer.add("dn: cn=%s,o=test".formatted(address), "objectClass: inetOrgPerson", "mail: " + address);
     }
@@ -201,14 +260,14 @@ class SnapshotRestoreTest {
                 .writeSnapshot();
     }
 
-    private void restoreBackup() throws Exception {
+    private void restoreBackup(String... confirmedAddresses) throws Exception {
         TransferJobs jobs = new TransferJobs(1, reports::add);
         new SnapshotRestore(
                         new StoredMailClient(rebuilt),
                         jobs,
                         SnapshotSet.openSnapshots(backupDirectory),
                         /* keepsUidValidity= */ false)
-                .restoreCluster(KeyShard.ALL, Set.of());
+                .restoreCluster(KeyShard.ALL, Set.of(confirmedAddresses));
         assertThat(jobs.getTotals().errorCount()).as("%s", reports).isZero();
     }
 
@@ -219,27 +278,29 @@ class SnapshotRestoreTest {
                 new InMemoryRuntime<>(Graph.fromSource("receive", Codec.of(Delivery::toByteArray, Delivery::parseFrom))
                         .addKeyedStage("mailbox-write", new RegistryStage<>(new MailboxStage())));
         final AccountRegistry registry = new AccountRegistry(this);
-        final StoredDirectory directory = new StoredDirectory(
-                new LdapUserStore(new LdapUserStore.Options(
-                        List.of("ldap://127.0.0.1:" + ldapServer.getListenPort()),
-                        List.of(),
-                        "",
-                        "",
-                        "o=test",
-                        LdapUserStore.DEFAULT_FILTER,
-                        "mail",
-                        "description",
-                        LdapUserStore.DEFAULT_ID_ATTRIBUTES)),
-                new LocalDomains(Set.of("a.test"), ANN),
-                registry,
-                new Metrics());
-        final MailboxInventory inventory =
-                new MailboxInventory(this, this, runtime.getBodyReader(), registry, directory);
-        final RestoreTarget target = new RestoreTarget(inventory, null, directory);
+        final StoredDirectory directory;
+        final MailboxInventory inventory;
+        final RestoreTarget target;
         boolean omitsAccountRegisters;
 
         Cluster() {
+            this(new LdapUserStore(new LdapUserStore.Options(
+                    List.of("ldap://127.0.0.1:" + ldapServer.getListenPort()),
+                    List.of(),
+                    "",
+                    "",
+                    "o=test",
+                    LdapUserStore.DEFAULT_FILTER,
+                    "mail",
+                    "description",
+                    LdapUserStore.DEFAULT_ID_ATTRIBUTES)));
             await().until(new LdapAccounts(registry, List.of())::isScanComplete);
+        }
+
+        Cluster(UserStore store) {
+            directory = new StoredDirectory(store, DOMAINS, registry, new Metrics());
+            inventory = new MailboxInventory(this, this, runtime.getBodyReader(), registry, directory);
+            target = new RestoreTarget(inventory, null, directory);
         }
 
         String resolveMailbox(String address) {
