@@ -65,6 +65,24 @@ class SlowCopysetTest {
         assertThat(fixture.runLoad(300, 2).getAdmittedShare(_ -> true)).isEqualTo(1);
     }
 
+    @Test
+    @ExpectedFailure(issue = "VO1", message = "admitted share after two outages")
+    void refusesNothingOnceTwoOutagesHaveEnded() {
+        for (int outage = 0; outage < 2; outage++) {
+            listTwoMembers()
+                    .forEach(nodeId -> fixture.cluster.getMachine(nodeId).pause());
+            fixture.runLoad(10, 1);
+            fixture.simulation.advanceTime(Duration.ofSeconds(30));
+            listTwoMembers()
+                    .forEach(nodeId -> fixture.cluster.getMachine(nodeId).resume());
+            fixture.simulation.advanceTime(Duration.ofSeconds(8));
+        }
+
+        assertThat(fixture.runLoad(300, 2).getAdmittedShare(_ -> true))
+                .as("admitted share after two outages")
+                .isEqualTo(1);
+    }
+
     private List<Integer> listTwoMembers() {
         return fixture.map.getGroupCopyset(partitionId).nodeIds().subList(0, 2);
     }

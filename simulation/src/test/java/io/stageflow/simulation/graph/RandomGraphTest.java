@@ -22,8 +22,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -75,11 +74,9 @@ class RandomGraphTest {
 
     private static void runSeed(long seed) throws IOException {
         Set<String> exported = new TreeSet<>();
-        Set<BodyReference> bodies = new LinkedHashSet<>();
+        Map<BodyReference, Integer> sessionIdsByBody = new LinkedHashMap<>();
         GraphSimulation<String> cluster =
-                new GraphSimulation<>(seed, 3 + (int) (seed % 3), _ -> createGraph(seed, exported, bodies));
-        // After a takeover, two keys may refer to different copies of a body, which only a sweep reclaims.
-        cluster.getMachines().listMachines().forEach(machine -> machine.setErasurePeriod(Duration.ofSeconds(30)));
+                new GraphSimulation<>(seed, 3 + (int) (seed % 3), _ -> createGraph(seed, exported, sessionIdsByBody));
         List<Request> requests = new ArrayList<>();
         IntStream.range(0, SESSION_COUNT)
                 .forEach(sessionId -> cluster.scheduleClient(
@@ -94,7 +91,7 @@ class RandomGraphTest {
         cluster.waitUntilIdle();
 
         Set<String> expectedExports = new TreeSet<>();
-        Graph<String> graph = createGraph(seed, expectedExports, new HashSet<>());
+        Graph<String> graph = createGraph(seed, expectedExports, new HashMap<>());
         List<String> items = listItems(
                 graph,
                 (stageName, key) ->
@@ -119,7 +116,22 @@ class RandomGraphTest {
         reference.getDeferredClient("export").processBacklog();
         assertThat(exported).isEqualTo(expectedExports);
 
-        bodies.remove(BodyReference.EMPTY);
+        sessionIdsByBody.remove(BodyReference.EMPTY);
+        removeReclaimedBodies(cluster, sessionIdsByBody.keySet());
+        // After a takeover, two keys may refer to different copies of a body, which only a sweep reclaims.
+        assertThat(sessionIdsByBody.values())
+                .as("sessions of bodies that were not reclaimed")
+                .allMatch(RandomGraphTest::hasTwoKeys);
+        for (var machine : cluster.getMachines().listMachines()) {
+            machine.setErasurePeriod(Duration.ofSeconds(30));
+            machine.kill();
+            machine.start();
+        }
+        removeReclaimedBodies(cluster, sessionIdsByBody.keySet());
+        assertThat(sessionIdsByBody).as("bodies that no sweep reclaimed").isEmpty();
+    }
+
+    private static void removeReclaimedBodies(GraphSimulation<String> cluster, Set<BodyReference> bodies) {
         for (int attempt = 0; attempt < 10 && !bodies.isEmpty(); attempt++) {
             cluster.getSimulation().advanceTime(Duration.ofSeconds(15));
             bodies.removeIf(body -> cluster.runCall(node -> node.getBodyReader()
@@ -127,7 +139,6 @@ class RandomGraphTest {
                     .handle((_, failure) ->
                             failure != null && Futures.unwrapFailure(failure) instanceof BodyReclaimedException)));
         }
-        assertThat(bodies).as("bodies that were not reclaimed").isEmpty();
     }
 
     private static void runSession(GraphRuntime<String> runtime, int sessionId, List<Request> requests) {
@@ -171,7 +182,8 @@ class RandomGraphTest {
                         Collectors.mapping(item -> item.substring(0, 1), Collectors.toList())));
     }
 
-    private static Graph<String> createGraph(long seed, Set<String> exported, Set<BodyReference> bodies) {
+    private static Graph<String> createGraph(
+            long seed, Set<String> exported, Map<BodyReference, Integer> sessionIdsByBody) {
         SplittableRandom random = new SplittableRandom(seed);
         GraphBuilder builder = new GraphBuilder();
         var sources = IntStream.range(0, SOURCE_COUNT)
@@ -219,7 +231,9 @@ class RandomGraphTest {
         }
         keyedFlows.get(random.nextInt(keyedFlows.size())).addDeferredStage("export", (output, body) -> {
             exported.add(output.decodeValue(Codec.TEXT) + " bodySizeBytes=" + body.getSizeBytes());
-            bodies.add(output.body());
+            sessionIdsByBody.put(
+                    output.body(),
+                    Integer.parseInt(output.decodeValue(Codec.TEXT).split(" session| ", -1)[1]));
             return new byte[0];
         });
         return builder.build(sources.getFirst());
