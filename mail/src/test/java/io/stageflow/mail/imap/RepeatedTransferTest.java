@@ -9,6 +9,7 @@ import io.stageflow.mail.lifecycle.MailboxInventory;
 import io.stageflow.mail.lifecycle.RestoreTarget;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.InterceptingClient;
+import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.MaildirExporter;
 import io.stageflow.mail.maildir.MaildirImporter;
@@ -196,6 +197,24 @@ class RepeatedTransferTest {
             assertThat(other.selectInbox().runCommand("LIST \"\" *"))
                     .as("folders after the rename of a restored one")
                     .doesNotContain("Work");
+        }
+    }
+
+    /** The previous release resumes only if the stored id equals the exported mailbox's id, which has 32 characters. */
+    @Test
+    @ExpectedFailure(issue = "VB7", message = "source id at stage version 2")
+    void importDuringAnUpgradeStoresTheSourceIdOfThePreviousRelease() throws Exception {
+        fixture.deliverMessage("\na");
+        try (ImapFixture other = new ImapFixture(directory.resolve("other"))) {
+            other.runtime.getKeyedClient().setStageVersion(2);
+            assertThat(mirrorMailbox(other).messageCount()).isOne();
+
+            assertThat(new MailboxClient(other.requests, ImapFixture.USER)
+                            .peekState(Folders.INBOX.getFolderId())
+                            .getState()
+                            .getSourceId())
+                    .as("source id at stage version 2")
+                    .hasSize(32);
         }
     }
 
