@@ -13,3 +13,4 @@ Cost: during such an upgrade, an upgraded node's emitting commands for earlier s
 One new field, which counts from format version 2, and is empty for a graph with one keyed stage.
 
 Test: `AddedStageTest.appliesTheItemsOfExactlyTheConfirmedCommands`. Before the fix, 5 items of 12 confirmed commands arrived.
+The tester's script requires 200 during the upgrade, so it now stops at the 503. A variant that repeats refused commands after the upgrade counted 10 of 10.
