@@ -178,6 +178,18 @@ class FailedCommandTest {
     }
 
     @Test
+    void copyThatStageVersion2CannotUndoGetsNoRefusal() throws IOException {
+        fixture.runtime.getKeyedClient().setStageVersion(2);
+        fixture.requests.interceptBatch(2, _ -> {
+            fixture.requests.interceptCommand(_ -> true, _ -> ImapFixture.createUnavailableReply());
+            return ImapFixture.createUnavailableReply();
+        });
+        client.sendLine("tag COPY 1:* Junk\nnext LOGOUT");
+        assertThat(client.readUntil("* BYE")).doesNotContain("tag ");
+        assertJunkCount(512);
+    }
+
+    @Test
     void copyFailsWhenItsLastBatchWasNotApplied() throws IOException {
         fixture.requests.interceptBatch(3, _ -> ImapFixture.createUnavailableReply());
         assertThat(client.tryCommand("COPY 1:* Junk")).contains("tag NO [UNAVAILABLE]");
