@@ -15,7 +15,6 @@ import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.Placement;
-import io.stageflow.cluster.queue.StageRequirements;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
@@ -75,7 +74,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
             KeyedStateMachine stateMachine,
             Graph<?> graph) {
         this.stageName = graph.keyedVertices().getFirst().name();
-        this.laterStageNamesByVertex = StageRequirements.computeLaterStageNames(graph);
+        this.laterStageNamesByVertex = LaterStages.computeLaterStageNames(graph);
         this.commandIdsByPartition = new HashMap<>();
         this.stateMachine = stateMachine;
         this.eventLoop = environment.getEventLoop();

@@ -7,13 +7,13 @@ import io.stageflow.cluster.graph.proto.VertexNames;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.partition.LaterStages;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.UnavailableException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,27 +40,11 @@ public final class StageRequirements {
         this.rpc = rpc;
         this.membership = membership;
         this.hasSeveralKeyedStages = graph.keyedVertices().size() > 1;
-        this.laterStageNamesByVertex = computeLaterStageNames(graph);
+        this.laterStageNamesByVertex = LaterStages.computeLaterStageNames(graph);
         VertexNames ownNames = VertexNames.newBuilder()
                 .addAllNames(graph.vertices().stream().map(Graph.Vertex::name).toList())
                 .build();
         rpc.registerHandler(LIST_VERTICES, (_, _) -> CompletableFuture.completedFuture(Packet.of(ownNames)));
-    }
-
-    /** Returns the keyed stages that follow each vertex, by the vertex's name. */
-    public static Map<String, Set<String>> computeLaterStageNames(Graph<?> graph) {
-        Map<String, Set<String>> namesByVertex = new HashMap<>();
-        for (Graph.Vertex vertex : graph.vertices().reversed()) {
-            Set<String> names = new TreeSet<>();
-            for (Graph.Edge edge : graph.listEdgesFrom(vertex.name())) {
-                names.addAll(namesByVertex.getOrDefault(edge.to().name(), Set.of()));
-                if (edge.to() instanceof Graph.KeyedVertex) {
-                    names.add(edge.to().name());
-                }
-            }
-            namesByVertex.put(vertex.name(), names);
-        }
-        return namesByVertex;
     }
 
     /**
