@@ -21,4 +21,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- These tests use virtual time, and no ports. -->
+          <forkCount>0.5C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
