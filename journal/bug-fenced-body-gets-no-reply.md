@@ -22,3 +22,12 @@ A large simulation run found it. Each now has a task of its own, and the test pi
 **Tests.** `StreamChangeTest.requestThatSealingDeliversIsAcknowledged`; `.requestThatSealingMissesIsAnswered` is an expected failure.
 
 **Cost.** Such a connection closes up to 5 s later.
+
+## Regression: an undelivered request could be acknowledged during an upgrade
+
+Found by reading. A node of 09183ccf still adds the dead records of a closed stream to the checkpoint, and the writer merges that checkpoint.
+The writer now waits for a takeover only if the cluster had format 2 at the append. A check at the acknowledgment would not suffice, since
+an old node's checkpoint outlives its upgrade. During the upgrade a fenced request gets no reply, as in 09183ccf.
+
+`StreamChangeTest.checkpointOfThePreviousReleaseAcknowledgesNothing` adds the sequence as the old scan does. Without the fix, the request was
+acknowledged and never applied. No old build was run.

@@ -42,6 +42,7 @@ import io.stageflow.cluster.log.store.LogStore;
 import io.stageflow.cluster.log.store.PeerTable;
 import io.stageflow.cluster.log.store.StreamTable;
 import io.stageflow.cluster.log.store.StreamTable.KnownStream;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
@@ -260,6 +261,11 @@ public final class ReplicatedLog implements MessageLog {
     @Override
     public boolean isFinished(MessageId messageId) {
         return context.streams().getStream(messageId.streamId()).isClosed || isCheckpointed(messageId);
+    }
+
+    @Override
+    public boolean hasExactCheckpoints() {
+        return context.getMap().formatVersion() >= FormatVersions.FORMAT_2;
     }
 
     @Override
