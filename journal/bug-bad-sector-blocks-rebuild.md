@@ -21,3 +21,9 @@ tries the disk again, so a sector that recovers is still used.
 An independent tester let the read error end after 25 s. By then the node had repaired its own batch from the rebuilt partner's listing, and
 stored zeros for the unreadable record, so compaction deleted the intact bytes. Repair now stores zeros only for a record without local bytes,
 and keeps a batch whose bytes it cannot read. `ReadErrorTest.onlyCopySurvivesALongReadErrorDuringARebuild` shows it.
+
+## Regression: two read errors hours apart counted as permanent
+
+Found by reading. The 10 s ran from the first failure, even if nothing read the record in between. Now at most 2 s of each interval counts, so it takes
+at least six failed reads without a successful one. Restarting the period after a long interval was rejected: a repair pass that needs longer to
+reach the record again would never end. Such a pass now needs five retries instead of one. `ReadFailuresTest` shows it.
