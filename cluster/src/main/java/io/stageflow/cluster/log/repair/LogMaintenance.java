@@ -8,6 +8,7 @@ import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.RecordLostException;
 import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.ReadRequest;
 import io.stageflow.cluster.log.read.ReplicaSelector;
 import io.stageflow.cluster.log.reclaim.LogCompactor;
@@ -23,9 +24,11 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +49,11 @@ public final class LogMaintenance {
     /** Scrubbing waits this many times the duration of each step, so it uses 0.5% of the disk's time. */
     private static final int SCRUB_PAUSE_FACTOR = 200;
 
+    /**
+     * A replacement reads the other copy. If that is corrupt too, its node starts a replacement that reads this one.
+     */
+    private static final Duration REPLACEMENT_RETRY_DELAY = Duration.ofSeconds(1);
+
     private final LogContext context;
     private final ReplicaSelector selector;
     private final LogCompactor compactor;
@@ -53,6 +61,7 @@ public final class LogMaintenance {
     final RepairProgress progress;
     private final Map<Integer, CopysetRepair> repairs = new TreeMap<>();
     private final Set<ByteString> corruptLocations = new HashSet<>();
+    private final Set<ByteString> recentlyFailedLocations = new HashSet<>();
     private long repairedBytes;
     private long corruptBatchCount;
 
@@ -186,10 +195,35 @@ public final class LogMaintenance {
                         (location, sizeBytes) -> context.store()
                                 .readRawRecord(location)
                                 .thenApply(record -> record.length == sizeBytes ? record : new byte[sizeBytes])
-                                .exceptionally(_ -> LogStore.NO_RECORD))
+                                .exceptionally(_ -> LogStore.NO_RECORD),
+                        this::appendBatchIfChanged)
                 .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof RecordLostException
                         ? CompletableFuture.completedFuture(null)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Another copy of the same corrupt bytes would mark its segment as damaged, which starts the next pass. */
+    private CompletableFuture<Void> appendBatchIfChanged(BatchHeader batch, List<byte[]> records) {
+        LogStore store = context.store();
+        return matchesLocalBytes(batch, records)
+                .thenCompose(isEqual -> store.queryIndex(
+                                Priority.REPAIR, index -> Optional.ofNullable(index.getBatch(batch)))
+                        .thenCompose(local -> local.map(IndexedBatch::getHeader)
+                                .filter(header ->
+                                        isEqual && header.getRecordSizesList().equals(batch.getRecordSizesList()))
+                                .map(header -> store.appendReleases(Releases.listMissingReleases(batch, header)))
+                                .orElseGet(() -> store.appendBatch(batch, records))));
+    }
+
+    private CompletableFuture<Boolean> matchesLocalBytes(BatchHeader batch, List<byte[]> records) {
+        RecordLocation first = RecordLocation.getFirst(batch);
+        return Futures.collectResults(IntStream.range(0, records.size())
+                        .filter(index -> records.get(index).length > 0)
+                        .mapToObj(index -> context.store()
+                                .readRawRecord(first.addToSequence(index))
+                                .handle((local, _) -> Arrays.equals(local, records.get(index))))
+                        .toList())
+                .thenApply(matches -> !matches.contains(false));
     }
 
     /** A takeover would wait for ever for an unfinished record that two nodes list and neither can read. */
@@ -203,13 +237,16 @@ public final class LogMaintenance {
     }
 
     private CompletableFuture<Void> repairBatch(BatchHeader batch) {
-        return copyBatch(batch, (_, _) -> CompletableFuture.completedFuture(LogStore.NO_RECORD))
+        return copyBatch(
+                        batch,
+                        (_, _) -> CompletableFuture.completedFuture(LogStore.NO_RECORD),
+                        context.store()::appendBatch)
                 .thenRun(() -> repairedBytes += Releases.computeLiveBytes(batch));
     }
 
     /** Stores a local batch again. A record without an intact copy keeps its bytes. */
     private CompletableFuture<Void> rewriteBatch(BatchHeader batch) {
-        return copyBatch(batch, (location, _) -> context.store().readRawRecord(location));
+        return copyBatch(batch, (location, _) -> context.store().readRawRecord(location), context.store()::appendBatch);
     }
 
     private void updateCopysets(ClusterMap map) {
@@ -228,7 +265,9 @@ public final class LogMaintenance {
      * {@code substitute} maps its location and size to the bytes to store. The copy fails if they have another size.
      */
     private CompletableFuture<Void> copyBatch(
-            BatchHeader batch, BiFunction<RecordLocation, Integer, CompletableFuture<byte[]>> substitute) {
+            BatchHeader batch,
+            BiFunction<RecordLocation, Integer, CompletableFuture<byte[]>> substitute,
+            BiFunction<BatchHeader, List<byte[]>, CompletableFuture<Void>> batchWriter) {
         RecordLocation first = RecordLocation.getFirst(batch);
         BatchHeader.Builder header = batch.toBuilder().clearRecordSizes();
         List<CompletableFuture<byte[]>> reads = IntStream.range(0, batch.getRecordSizesCount())
@@ -256,7 +295,7 @@ public final class LogMaintenance {
                 .toList();
         return Futures.collectResults(reads).thenCompose(records -> {
             records.forEach(record -> header.addRecordSizes(record.length));
-            return context.store().appendBatch(header.build(), records);
+            return batchWriter.apply(header.build(), records);
         });
     }
 
@@ -268,7 +307,9 @@ public final class LogMaintenance {
     }
 
     private void replaceCorruptBatch(BatchHeader batch) {
-        if (corruptLocations.size() < SCRUB_STEP_BATCH_COUNT && corruptLocations.add(batch.getFirstLocation())) {
+        if (!recentlyFailedLocations.contains(batch.getFirstLocation())
+                && corruptLocations.size() < SCRUB_STEP_BATCH_COUNT
+                && corruptLocations.add(batch.getFirstLocation())) {
             if (Long.bitCount(++corruptBatchCount) == 1) {
 
                 LOGGER.warn(
@@ -281,6 +322,10 @@ public final class LogMaintenance {
                     repairBatch(batch).whenComplete((_, _) -> corruptLocations.remove(batch.getFirstLocation())),
                     _ -> reportDamageNear(batch),
                     failure -> {
+                        recentlyFailedLocations.add(batch.getFirstLocation());
+                        context.schedule(
+                                REPLACEMENT_RETRY_DELAY.toNanos(),
+                                () -> recentlyFailedLocations.remove(batch.getFirstLocation()));
                         // No pass can restore a record without an intact copy.
                         if (!(failure instanceof RecordLostException)) {
                             reportDamageNear(batch);

@@ -208,8 +208,7 @@ public final class LogIndex {
     }
 
     /** Returns the local copy of {@code batch}. */
-    @Nullable
-    IndexedBatch getBatch(BatchHeader batch) {
+    public @Nullable IndexedBatch getBatch(BatchHeader batch) {
         byte[] value = store.get(RecordLocation.getLast(batch).toIndexKey());
         return value == null ? null : parseValue(IndexedBatch.parser(), value);
     }
