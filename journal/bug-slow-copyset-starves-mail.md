@@ -65,3 +65,23 @@ took the window below 1. The fix stays, since starving accepted mail is worse. `
 
 A writer sees failed attempts both in an outage and from a slow partition, so they cannot distinguish the two. Untried: end the pause when an empty batch
 returns promptly.
+
+## On real processes
+
+Two clusters of half-core nodes shared one 32-core machine, alternately with 09183ccf and with all fixes up to the one for the
+[admission window](bug-window-grows-without-completions.md). Sixteen nodes with relays ran `bad-day` for 90 s, and five ran `surge` and `storm` for 45 s each.
+The peaks were assumed, so no run is valid. The first old run waited 699 s for the host's CPUs, and three of the five-node runs were stopped before their check.
+
+| | 09183ccf | New |
+|---|---|---|
+| `bad-day`: oldest message, s | 27; 28; 39 | 26; 28; 39 |
+| In its last 30 s | 8; 5; 7 | 10; 10; 12 |
+| Delivery p99, s | 10.8; 8.2; 11.2 | 6.3; 7.8; 6.2 |
+| Goodput per second | 2,986; 5,854; 5,662 | 5,675; 5,435; 5,920 |
+| Index complete after, s | 65; 55; 45 | 65; 60; 55 |
+| Unanswered attempts on slow nodes | 83%; 76%; 71% | 85%; 85%; 69% |
+| `surge`: goodput per second | 1,000; 2,465; 2,297 | 2,331; 2,379; 2,551 |
+| `storm`: goodput per second | 1,866; 3,207; 3,230 | 2,641; 3,290; 2,955 |
+
+**The onset is no shorter, and the new verdict failed the third run.** Neither build starved mail at this size, so only the simulation shows the fix.
+Two storms of the new build were 8% and 18% slower than the old build's undisturbed ones. The cause is unknown.
