@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,14 @@ class DeferralControllerTest {
             assertThat(emitOutputs(900)).isCloseTo(capCount, withinPercentage(15));
         }
         assertThat(backlog.getRangeCount()).isLessThan(350);
+    }
+
+    /** One cap drains in up to 5 minutes. */
+    @Test
+    @ExpectedFailure(issue = "KB8", message = "minutes to drain")
+    void leavesABacklogThatDrainsWithinMinutesAfterTwoHours() {
+        double drainMinutes = 5.0 * (double) emitOutputs(7200) / (double) capCount;
+        assertThat(drainMinutes).as("minutes to drain").isLessThanOrEqualTo(5);
     }
 
     @Test
