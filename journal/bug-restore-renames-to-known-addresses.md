@@ -12,3 +12,9 @@ Found by an independent tester of the fix of CN4.
 
 **Cost.** A user who got both the salted hash and the address, as an alias, of a removed user looks like that user renamed.
 They get that mailbox instead of an empty one.
+
+## The second fix was undone (VL1, VL2)
+
+An independent tester showed that cost on real processes: an existing user silently got a removed user's mail. The backup and the final file are the same
+as after a true rename, so no rule can distinguish them. Such a user gets neither mailbox, and warnings name both `directory attach` commands.
+`assignsNeitherMailboxAfterAPossibleRenameToAnotherUsersAddress` replaces the second test.

@@ -40,8 +40,7 @@ record RegistryRestore(StoredMailClient client, TransferJobs jobs, SnapshotSet b
                 .toList()) {
             detached.mergeFrom(restoreRegisters(RegisterImages.newBuilder().addAllRegisters(page), confirmedAddresses));
         }
-        restoreRenames(imagesByName.values(), detached.getRenamesList(), confirmedAddresses)
-                .forEach(detached::removeMailboxesByAddress);
+        restoreRenames(imagesByName.values(), detached.getRenamesList()).forEach(detached::removeMailboxesByAddress);
         detached.getMailboxesByAddressMap()
                 .forEach((address, mailbox) -> jobs.reportWarning(
                         "%s has an empty mailbox, because its password hash does not identify the user of the backup. If it is the same person, run: directory attach %<s %s"
@@ -100,11 +99,10 @@ record RegistryRestore(StoredMailClient client, TransferJobs jobs, SnapshotSet b
     }
 
     /**
-     * Returns the new addresses. A rename needs one former user, and a new address whose account in the backup, if any,
-     * is another user's.
+     * Returns the new addresses. A rename needs one former user, and a new address that has no other account in the
+     * backup.
      */
-    private List<String> restoreRenames(
-            Collection<RegisterImage> images, List<RegisterImage> candidates, Set<String> confirmedAddresses) {
+    private List<String> restoreRenames(Collection<RegisterImage> images, List<RegisterImage> candidates) {
         Map<String, List<RegisterImage>> candidatesByNewAddress = candidates.stream()
                 .collect(Collectors.groupingBy(rename -> UserDirectory.normalizeUserName(rename.getNewAddress())));
         for (RegisterImage image : images) {
@@ -112,11 +110,7 @@ record RegistryRestore(StoredMailClient client, TransferJobs jobs, SnapshotSet b
                     && RegistryTransfer.findAssignedMailbox(image).isPresent()) {
                 candidatesByNewAddress.computeIfPresent(
                         UserDirectory.normalizeUserName(image.getName()),
-                        (address, renames) -> renames.stream()
-                                .filter(rename -> rename.getName().equals(image.getName())
-                                        || (rename.getUserFingerprint() != image.getUserFingerprint()
-                                                && !confirmedAddresses.contains(address)))
-                                .toList());
+                        (_, renames) -> rejectOtherUsers(image, renames));
             }
         }
         List<RegisterImage> uniqueRenames = candidatesByNewAddress.values().stream()
@@ -127,5 +121,22 @@ record RegistryRestore(StoredMailClient client, TransferJobs jobs, SnapshotSet b
                 "/restore/registers",
                 RegisterImages.newBuilder().addRegisters(rename).build()));
         return uniqueRenames.stream().map(RegisterImage::getNewAddress).toList();
+    }
+
+    /** The user of {@code account} may equally have got the hash of a removed user, and that address as an alias. */
+    private List<RegisterImage> rejectOtherUsers(RegisterImage account, List<RegisterImage> renames) {
+        List<RegisterImage> ownRenames = renames.stream()
+                .filter(rename -> rename.getName().equals(account.getName()))
+                .toList();
+        renames.stream()
+                .filter(rename -> !ownRenames.contains(rename))
+                .forEach(rename ->
+                        jobs.reportWarning("%s may be the user %s of the backup. If so, run: directory attach %1$s %s"
+                                .formatted(
+                                        rename.getNewAddress(),
+                                        rename.getName(),
+                                        RegistryTransfer.findAssignedMailbox(rename)
+                                                .orElseThrow())));
+        return ownRenames;
     }
 }

@@ -201,15 +201,15 @@ class SnapshotRestoreTest {
         assertThat(rebuilt.countMessages("uwe@xn--bcher-kva.test")).isOne();
     }
 
+    /** Bob may have been renamed to Ann's address, or Ann may have got his hash and his address as an alias. */
     @Test
-    void keepsTheMailboxOfAUserWhoWasRenamedToARemovedUsersAddress() throws Exception {
+    void assignsNeitherMailboxAfterAPossibleRenameToAnotherUsersAddress() throws Exception {
         prepareRenameToReusedAddress();
 
         restoreBackup();
 
-        assertThat(rebuilt.countMessages(ANN)).isOne();
-        assertThat(rebuilt.resolveMailbox(ANN)).isEqualTo("bob@a.test");
-        assertThat(reports).noneMatch(report -> report.contains("has an empty mailbox"));
+        assertThat(rebuilt.countMessages(ANN)).isZero();
+        assertThat(String.join("\n", reports)).contains("attach ann@a.test ann@a.test", "attach ann@a.test bob@a.test");
     }
 
     @Test
