@@ -11,3 +11,5 @@ idempotency key cannot be dropped, and keeps its 202. So does one whose key is c
 Cost: during such an outage, a first request gets 503 too, although it will be applied. Its repetition is safe.
 
 Tests: `RequestOutcomeTest.confirmsNoRequestWhoseIdempotencyKeyIsUnchecked`, which failed before the fix, and `RequestIdentityTest.requestWithUnknownOutcomeIsNotConfirmed`.
+
+`LedgerIT` failed once on a loaded machine, because its client did not expect that 503. It now repeats the transfer, as it does after a 202.

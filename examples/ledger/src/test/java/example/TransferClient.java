@@ -78,7 +78,7 @@ final class TransferClient {
         for (String idempotencyKey : List.copyOf(unanswered.keySet())) {
             String statusLine = readLine(input);
             byte[] body = readBody(input);
-            assertThat(statusLine.substring(9, 12)).isIn("200", "202", "429");
+            assertThat(statusLine.substring(9, 12)).isIn("200", "202", "429", "503");
             if (statusLine.contains("200")) {
                 expected.addReceipt(unanswered.remove(idempotencyKey), body);
             } else if (statusLine.contains("429") && !repeatedKeys.contains(idempotencyKey)) {
