@@ -36,4 +36,19 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- These tests mostly wait for node processes. ProductionCluster gives each fork a port range. -->
+          <forkCount>3</forkCount>
+          <systemPropertyVariables>
+            <stageflow.forkNumber>$${surefire.forkNumber}</stageflow.forkNumber>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

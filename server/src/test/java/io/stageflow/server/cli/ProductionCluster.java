@@ -50,7 +50,8 @@ final class ProductionCluster implements AutoCloseable {
     private final Map<String, Integer> ports = new HashMap<>();
     private final Map<Integer, Process> processes = new TreeMap<>();
     // Below the ephemeral range, where an outgoing connection could take a port before its node binds it.
-    private int nextPort = new SplittableRandom().nextInt(20_000, 30_000);
+    private int nextPort =
+            20_000 + 3_000 * Integer.getInteger("stageflow.forkNumber", 0) + new SplittableRandom().nextInt(2_900);
 
     ProductionCluster(Path directory) throws IOException {
         this(directory, SYNTHETIC_USERS);
