@@ -210,9 +210,12 @@ class ImapClient:
             write.end = time.time()
             self.record_event(write)
 
-    async def insert_message(self, folder: str, content: tuple[str, str], command: str, message: bytes = b"") -> str:
+    async def insert_message(
+        self, folder: str, content: tuple[str, str], command: str, message: bytes = b"", source_uid: int = 0
+    ) -> str:
         """Runs a `command` that adds the message with the key and digest in `content` to `folder`. Returns the OK."""
         write = Operation("insert", self.node, self.mailbox, folder, 0, 0, 0, time.time(), contents=[content])
+        write.source_uid_validity, write.source_uid = self.uid_validity, source_uid
         try:
             for line, _ in await self.run_command(command, message):
                 if match := ASSIGNED_UID.search(line):
@@ -225,12 +228,12 @@ class ImapClient:
             self.record_event(write)
 
     async def copy_message(self, uid: int, content: tuple[str, str], target_folder: str) -> None:
-        await self.insert_message(target_folder, content, f"UID COPY {uid} {target_folder}")
+        await self.insert_message(target_folder, content, f"UID COPY {uid} {target_folder}", source_uid=uid)
 
     async def move_message(self, uid: int, content: tuple[str, str], target_folder: str) -> None:
         write = Operation("move", self.node, self.mailbox, self.folder, self.uid_validity, uid, uid, time.time())
         try:
-            await self.insert_message(target_folder, content, f"UID MOVE {uid} {target_folder}")
+            await self.insert_message(target_folder, content, f"UID MOVE {uid} {target_folder}", source_uid=uid)
             write.is_confirmed = True
         finally:
             write.end = time.time()

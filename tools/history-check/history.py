@@ -42,6 +42,7 @@ class Operation:
     Reads are recorded only after an OK. Changes are always recorded, because they can apply without one.
     `final` is a list of the whole folder after the faults; `contents` holds the key and digest for each of `uids`.
     `insert` is the effect of APPEND, COPY or MOVE on the target folder; `uids` holds the UID that the reply named.
+    For COPY and MOVE, `source_uid` names the original in the other folder.
     `move` is the effect of MOVE on the source folder. `select` holds EXISTS and UIDNEXT.
     """
 
@@ -61,6 +62,8 @@ class Operation:
     topic: str = ""
     message_count: int = 0
     next_uid: int = 0
+    source_uid_validity: int = 0
+    source_uid: int = 0
 
 
 @dataclass

@@ -103,9 +103,8 @@ class Workload(SessionFactory):
     async def use_messages(self, client: ImapClient, uids: list[int], search_range: tuple[int, int]) -> None:
         fetch = await client.read_range("fetch", uids[0], uids[-1])
         await self.search_topic(client, *search_range, self.random.choice(TOPICS))
-        # The checker expects a copy without flags.
-        if unflagged := [pair for pair in zip(fetch.uids, fetch.contents) if pair[0] not in fetch.flagged_uids]:
-            await self.insert_message(client, *self.random.choice(unflagged))
+        if fetch.uids:
+            await self.insert_message(client, *self.random.choice(list(zip(fetch.uids, fetch.contents))))
         await client.modify_message(self.random.choice(("flag", "expunge")), self.random.choice(uids))
 
     async def use_old_messages(self, client: ImapClient, last_uid: int) -> None:

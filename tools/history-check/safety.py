@@ -73,6 +73,14 @@ class FolderHistory:
             uids = [new_uid for new_uid, new_key in self.keys.items() if new_key == key]
             keep_earliest(self.flags.possible_times, uids if uid in self.keys else [uid, *uids], start_time)
 
+    def copy_flag(self, copy: Operation, source: "FolderHistory") -> None:
+        """A copy has a flag state that its original had at some time during the command."""
+        uids = [uid for uid, key in self.keys.items() if key == copy.contents[0][0]]
+        if source.flags.is_possible(copy.source_uid, copy):
+            keep_earliest(self.flags.possible_times, uids, copy.start)
+        if source.flags.is_certain(copy.source_uid, copy):
+            keep_earliest(self.flags.certain_times, uids, -math.inf)
+
     def find_retained_keys(self, current: "FolderHistory") -> dict[int, str]:
         """A replay keeps a prefix of the folder. It includes each UID up to which all keys that both know agree."""
         common_uids = sorted(self.keys.keys() & current.keys.keys())
@@ -99,8 +107,9 @@ class FolderHistory:
                     yield "expunge_undone", describe_read(read, uid)
                 if read.kind == "search" and topics.get(uid, read.topic) != read.topic:
                     yield "false_search_hit", describe_read(read, uid)
-            if read.kind != "search":
+            if read.kind not in ("search", "insert"):
                 yield from self.check_flags(read)
+            if read.kind != "search":
                 yield from self.check_contents(read, transactions)
 
     def check_selects(self) -> Iterator[Finding]:
@@ -164,6 +173,12 @@ class History:
             for uid, key in (retained_keys | folder.keys).items():
                 earlier_time = self.visible_times.get((key, mailbox), math.inf)
                 self.visible_times[key, mailbox] = min(earlier_time, folder.visible_times[uid])
+        for copy in self.operations:
+            source_id = (copy.mailbox, FOLDERS[copy.folder == FOLDERS[0]], copy.source_uid_validity)
+            if copy.source_uid and copy.source_uid in (source := self.folders[source_id]).flags.possible_times:
+                for folder_id, folder in self.folders.items():
+                    if folder_id[:2] == (copy.mailbox, copy.folder):
+                        folder.copy_flag(copy, source)
 
     def find_copy(self, transaction: Transaction, mailbox: str) -> Operation | None:
         """Returns the only COPY or MOVE of the message in `mailbox`, if there is one."""

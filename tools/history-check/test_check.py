@@ -1,5 +1,6 @@
 """Changes one thing in a correct history and expects the checker to name the violated rule."""
 
+import itertools
 import unittest
 from dataclasses import replace
 from random import Random
@@ -44,6 +45,7 @@ class CheckerTest(unittest.TestCase):
     def copy_last_message(self, is_confirmed: bool, junk_uids: list[int]) -> None:
         uids = [1] if is_confirmed else []
         self.events.append(Operation("insert", 1, "user", "Junk", 1, 1, 1, 6, 7, is_confirmed, uids, [], [("c", "C")]))
+        self.events[-1] = replace(self.events[-1], source_uid_validity=1, source_uid=3)
         self.junk.uids = junk_uids
         self.events.append(replace(self.junk, kind="fetch", contents=[("c", "C")] * len(junk_uids)))
 
@@ -178,6 +180,17 @@ class CheckerTest(unittest.TestCase):
     def test_accepts_unconfirmed_move(self) -> None:
         self.move_last_message(False, [1])
         self.assert_rules()
+
+    def test_requires_a_flag_state_that_the_original_had_during_the_copy(self) -> None:
+        for flag_time, valid_states in ((4, [True]), (6, [False, True]), (8, [False])):
+            for is_confirmed, is_flagged in itertools.product((False, True), repeat=2):
+                with self.subTest(flag_time=flag_time, is_confirmed=is_confirmed, is_flagged=is_flagged):
+                    self.setUp()
+                    self.events.append(Operation("flag", 1, "user", "INBOX", 1, 3, 3, flag_time, flag_time + 1, True))
+                    self.final.flagged_uids = self.fetch.flagged_uids = [3]
+                    self.junk.flagged_uids = [1] if is_flagged else []
+                    self.copy_last_message(is_confirmed, [1])
+                    self.assert_rules(*([] if is_flagged in valid_states else ["wrong_flag"]))
 
     def test_detects_repeated_copy(self) -> None:
         self.copy_last_message(False, [1, 2])
