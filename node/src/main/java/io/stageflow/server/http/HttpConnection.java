@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.CodecException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -24,6 +25,7 @@ import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.server.admin.ConnectionLimit;
 import io.stageflow.server.http.HttpFrontEnd.Response;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayDeque;
@@ -56,6 +58,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     private final ConnectionLimit connectionLimit;
     private boolean hasAuthorizedRequest;
     private boolean isClosing;
+    private boolean isInputShutDown;
     private boolean isPaused;
 
     HttpConnection(
@@ -92,6 +95,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         } else if (event instanceof Expectation(HttpMessage head) && !isClosing) {
             Response response = answerExpectation(head);
             addResponse(context, CompletableFuture.completedFuture(response), response.equals(CONTINUE));
+        } else if (event instanceof ChannelInputShutdownEvent) {
+            isInputShutDown = true;
+            addResponse(context, CompletableFuture.failedFuture(new EOFException()), false);
         } else if (event instanceof IdleStateEvent) {
             context.close();
         }
@@ -199,10 +205,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         updateAutoRead(context);
     }
 
+    /** A read after the end of the input would close the channel before the last responses. */
     private void updateAutoRead(ChannelHandlerContext context) {
         context.channel()
                 .config()
                 .setAutoRead(!isPaused
+                        && !isInputShutDown
                         && context.channel().isWritable()
                         && pendingResponses.size() < MAX_PENDING_RESPONSE_COUNT);
     }

@@ -3,6 +3,7 @@ package io.stageflow.server.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -172,6 +173,7 @@ public final class HttpFrontEnd<I> {
     /** Starts {@code listener} and returns the bound address. */
     public InetSocketAddress start(EventLoopGroup eventLoopGroup, HttpListener listener) {
         return (InetSocketAddress) NettyTransport.createServerBootstrap(eventLoopGroup)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {

@@ -25,6 +25,7 @@ import io.stageflow.server.tls.NodeCredentials;
 import io.stageflow.server.tls.ReloadingKeyManager;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -33,8 +34,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.SocketFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpFrontEndTest {
     private static final Codec<Integer> NUMBER = Json.createCodec(Integer.class);
@@ -103,6 +107,34 @@ class HttpFrontEndTest {
             assertThat(client.send(request.build(), BodyHandlers.discarding()).statusCode())
                     .isEqualTo(202);
             assertThat(runtime.listRequests()).hasSize(1);
+        } finally {
+            eventLoops.shutdownGracefully();
+        }
+    }
+
+    /** The larger count exceeds the number of pending responses at which the connection stops reading. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "600, false", "1, true", "600, true"})
+    void answersRequestsAfterAHalfClose(int requestCount, boolean usesTls, @TempDir Path directory) throws Exception {
+        NodeCredentials credentials = new NodeCredentials(NodeCredentials.issueCredentials(directory, "localhost"));
+        frontEnd.addQueryRoute(
+                "/delayed",
+                _ -> new CompletableFuture<byte[]>().completeOnTimeout(NUMBER.encode(1), 50, TimeUnit.MILLISECONDS));
+        var eventLoops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+        var listener = new HttpListener(
+                address, usesTls ? ReloadingKeyManager.createServerContext(() -> credentials) : null, null);
+        SocketFactory sockets = usesTls
+                ? NodeCredentials.createClientContext(directory).getSocketFactory()
+                : SocketFactory.getDefault();
+        try (Socket socket = sockets.createSocket(
+                address.getAddress(), frontEnd.start(eventLoops, listener).getPort())) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream()
+                    .write("GET /delayed HTTP/1.1\r\n\r\n".repeat(requestCount).getBytes(UTF_8));
+            socket.shutdownOutput();
+            String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);
+            assertThat(responses.lines().filter(line -> line.endsWith("200 OK")).count())
+                    .isEqualTo(requestCount);
         } finally {
             eventLoops.shutdownGracefully();
         }
