@@ -50,7 +50,11 @@ public final class FileUserStore implements UserStore {
     private final ScheduledExecutorService changeReader = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("directory-registry").daemon().factory());
     private final Object recordingLock = new Object();
+    private final Object versionLock = new Object();
     private volatile UserFileVersion version;
+    /** The newest version that the recorder may get: {@link #version}, or its predecessor while the queue is full. */
+    private volatile UserFileVersion queuedVersion;
+
     private volatile @Nullable FileAccounts accounts;
     private volatile boolean isStale;
     private volatile boolean isRecordingFailing;
@@ -80,6 +84,7 @@ public final class FileUserStore implements UserStore {
                     ? stored
                     : addVersion(UserIndex.buildIndex(file, getTemporaryFile(), domains), stored);
         }
+        this.queuedVersion = version;
     }
 
     @Override
@@ -147,8 +152,9 @@ public final class FileUserStore implements UserStore {
         return !version.hasPosition();
     }
 
+    /** Whether the next version will be recorded. Otherwise the one after it replaces it. */
     boolean canLoadVersion() {
-        return version.countUnrecordedVersions() < MAX_UNRECORDED_VERSION_COUNT;
+        return queuedVersion.countUnrecordedVersions() < MAX_UNRECORDED_VERSION_COUNT;
     }
 
     /**
@@ -156,7 +162,7 @@ public final class FileUserStore implements UserStore {
      * is not loaded.
      */
     synchronized void checkForChange() {
-        if (reloader.isShutdown() || !canLoadVersion()) {
+        if (reloader.isShutdown()) {
             return;
         }
         try {
@@ -190,10 +196,32 @@ public final class FileUserStore implements UserStore {
             newIndex.close();
             return;
         }
-        version = addVersion(newIndex, version);
+        synchronized (versionLock) {
+            UserFileVersion previous = version;
+            version = addVersion(newIndex, enqueueVersion());
+            if (previous != queuedVersion) {
+                unmapLater(previous.index);
+                previous.deleteTemporaryFile();
+            }
+            enqueueVersion();
+        }
         isStale = false;
         LOGGER.info("Loaded userFile={} with entryCount={}", userFile, getEntryCount());
         recorder.execute(this::recordVersions);
+    }
+
+    /** Queues the current version for recording unless the queue is full, and returns the newest queued version. */
+    private UserFileVersion enqueueVersion() {
+        synchronized (versionLock) {
+            if (canLoadVersion()) {
+                queuedVersion = version;
+            }
+            return queuedVersion;
+        }
+    }
+
+    private void unmapLater(UserIndex index) {
+        reloader.schedule(index::close, UNMAP_DELAY_SECONDS, TimeUnit.SECONDS);
     }
 
     /**
@@ -208,11 +236,11 @@ public final class FileUserStore implements UserStore {
     private void recordVersions() {
         synchronized (recordingLock) {
             try {
-                version.recordVersions(
-                        getAccounts().registry(),
-                        indexFile,
-                        nanoClock.getAsLong(),
-                        index -> reloader.schedule(index::close, UNMAP_DELAY_SECONDS, TimeUnit.SECONDS));
+                do {
+                    enqueueVersion()
+                            .recordVersions(
+                                    getAccounts().registry(), indexFile, nanoClock.getAsLong(), this::unmapLater);
+                } while (queuedVersion != version);
                 isRecordingFailing = false;
             } catch (IOException | RuntimeException failure) {
                 if (!isRecordingFailing && hasUnrecordedVersion()) {

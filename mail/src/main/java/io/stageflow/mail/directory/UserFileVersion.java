@@ -6,6 +6,7 @@ import io.stageflow.mail.registry.FileAccounts;
 import io.stageflow.mail.registry.FileVersions;
 import io.stageflow.mail.registry.VersionPosition;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,6 +69,11 @@ final class UserFileVersion {
         return temporaryFile == null || waitStart != null
                 ? 0
                 : 1 + (previous == null ? 0 : previous.countUnrecordedVersions());
+    }
+
+    /** For a version that was replaced before its recording began. */
+    void deleteTemporaryFile() throws IOException {
+        Files.delete(Objects.requireNonNull(temporaryFile));
     }
 
     boolean hasPosition() {

@@ -44,6 +44,31 @@ class UserFileBacklogTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesTheNewestFileWhileTheRegistryIsUnavailable(boolean restartsNode) throws IOException {
+        TestNode node = new TestNode(cluster, testDirectory, formatUser(BOB, "first"));
+        cluster.deliverMessage(BOB);
+        node.isIsolated = true;
+        for (int index = 0; index < EDIT_COUNT; index++) {
+            node.loadFile(formatUser(BOB, "first"), "user user%d@a.test *".formatted(index));
+        }
+        node.loadFile("user carol@a.test *");
+        if (restartsNode) {
+            node.restartNode("user carol@a.test *");
+        }
+
+        assertThat(node.store.findUsers(List.of(BOB))).as("removed user").isEmpty();
+        assertThat(node.store.findUsers(List.of("carol@a.test"))).hasSize(1);
+        assertThat(node.indexFile.getParent().toFile().list((_, name) -> name.endsWith(".tmp")))
+                .hasSizeLessThanOrEqualTo(restartsNode ? 10 : 9);
+
+        node.isIsolated = false;
+        assertThat(node.resolveMailbox("carol@a.test")).isEqualTo("carol@a.test");
+        node.loadFile(formatUser(BOB, "second"));
+        assertThat(node.logIn(BOB, "second")).isNotEqualTo(BOB);
+    }
+
     @Test
     void recordsTheBacklogOnceAnotherNodeHasRecordedALaterVersion() throws IOException {
         List<TestNode> nodes = loadDisjointVersions();
