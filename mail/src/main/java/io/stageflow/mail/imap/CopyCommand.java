@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class CopyCommand {
     private static final String INTERRUPTION_TEXT = "The COPY was interrupted, and may have copied messages";
+    private static final String MOVE_INTERRUPTION_TEXT = "The MOVE may have moved some messages";
 
     private final SelectedFolder folder;
     private final MailboxClient client;
@@ -56,8 +57,20 @@ final class CopyCommand {
                         + ImapSyntax.formatSet(newUids);
     }
 
-    /** A repeated batch moves nothing twice, so a MOVE of several batches waits for an unavailable partition. */
+    /** A refusal follows a COPYUID with every moved message. If that is unknown, the session ends without a reply. */
     void moveMessages(SequenceSet uids) throws IOException {
+        try {
+            moveBatches(uids);
+        } catch (MailboxException rejection) {
+            if (hasUnknownUids) {
+                throw new IOException(MOVE_INTERRUPTION_TEXT, rejection);
+            }
+            throw rejection;
+        }
+    }
+
+    /** A repeated batch moves nothing twice, so a MOVE of several batches waits for an unavailable partition. */
+    private void moveBatches(SequenceSet uids) throws IOException {
         boolean hasSeveralBatches = SequenceSets.countSequences(uids) > MailboxStage.BATCH_SIZE;
         for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
             MailboxCommand.Builder command =
@@ -68,9 +81,11 @@ final class CopyCommand {
                 if (!hasSeveralBatches) {
                     throw failure;
                 }
-                MailboxReply reply = MailboxRetries.retryWhileUnavailable(
-                        () -> sendBatch(command), "The MOVE may have moved some messages");
-                hasUnknownUids |= reply.getUidsCount() < command.getUidsCount();
+                boolean hadUnknownUids = hasUnknownUids;
+                hasUnknownUids = true;
+                MailboxReply reply =
+                        MailboxRetries.retryWhileUnavailable(() -> sendBatch(command), MOVE_INTERRUPTION_TEXT);
+                hasUnknownUids = hadUnknownUids || reply.getUidsCount() < command.getUidsCount();
             }
         }
     }

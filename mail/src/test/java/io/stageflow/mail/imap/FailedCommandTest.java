@@ -257,6 +257,22 @@ class FailedCommandTest {
         assertJunkCount(1024);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void moveGetsNoRefusalThatOmitsMovedMessages(int laterBatchIndex) throws IOException {
+        client.runCommand("CREATE Other");
+        fixture.requests.interceptBatch(1, sendRequest -> {
+            fixture.requests.interceptBatch(
+                    laterBatchIndex, runBefore(() -> otherClient.runCommand("RENAME Other Renamed")));
+            return LOSE_REPLY.interceptRequest(sendRequest);
+        });
+
+        client.sendLine("tag MOVE 1:* Other\nnext LOGOUT");
+
+        assertThat(client.readUntil("* BYE")).doesNotContain("tag ", "COPYUID");
+        assertThat(otherClient.runCommand("STATUS Renamed (MESSAGES)")).contains("(MESSAGES 512)");
+    }
+
     @Test
     void renameOfInboxGetsNoRefusalAfterItHasMovedMessages() throws IOException {
         fixture.requests.interceptBatch(1, runBefore(() -> otherClient.runCommand("RENAME Other Renamed")));
