@@ -224,10 +224,16 @@ final class LdapLookup {
             request.setFilter(Filter.createANDFilter(Filter.createEqualityFilter("uid", userId), request.getFilter()));
             int previousEntryCount = foundEntryCount;
             collectUsers(mainServers, request);
-            if (foundEntryCount == previousEntryCount) {
+            if (foundEntryCount == previousEntryCount && !unfollowedUrls.isEmpty() && !containsUserId(userId)) {
                 requireCompleteSearch();
             }
         }
+    }
+
+    /** An entry that the configured filter excludes is not a member that another server holds. */
+    private boolean containsUserId(String userId) throws IOException, LDAPException {
+        return new LdapLookup(options, allServers, /* expandsGroups= */ false)
+                .containsUser(Filter.createEqualityFilter("uid", userId));
     }
 
     /** {@code urls} are alternatives. The bind password goes only to servers that the configuration names. */

@@ -144,24 +144,26 @@ public final class LdapUserStore implements UserStore {
 
     /**
      * Once per cluster and server, binds the stored mail to the present entries, before one of them is renamed or
-     * replaced.
+     * replaced. The restore of a backup can make another scan necessary.
      */
     private void scanIfNeeded() {
         try {
-            if (isScanComplete) {
-                return;
-            }
             if (!getAccounts().isScanComplete()) {
+                isScanComplete = false;
                 if (!getAccounts().tryAcquireScanLease()) {
                     return;
                 }
                 scanEntries();
                 getAccounts().completeScan();
             }
-            isScanComplete = true;
-            LOGGER.info("The stored mailboxes are bound to their LDAP entries");
+            if (!isScanComplete) {
+                isScanComplete = true;
+                LOGGER.info("The stored mailboxes are bound to their LDAP entries");
+            }
         } catch (IOException | LDAPException | RuntimeException failure) {
-            LOGGER.warn("Cannot bind the stored mailboxes to their LDAP entries yet: {}", failure.toString());
+            if (!isScanComplete) {
+                LOGGER.warn("Cannot bind the stored mailboxes to their LDAP entries yet: {}", failure.toString());
+            }
         }
     }
 

@@ -79,6 +79,7 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
 
     /** An address keeps its mailbox only if its user is known to be that of the backup (I15). */
     public DetachedMailboxes restoreRegisters(RegisterImages images) throws IOException {
+        inventory.registry().postponeLdapScan();
         RegistryTransfer transfer = new RegistryTransfer(inventory.registry());
         DetachedMailboxes.Builder detached = DetachedMailboxes.newBuilder();
         for (RegisterImage image : images.getRegistersList()) {
@@ -195,6 +196,7 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
 
     /** {@code request} holds a {@link RestoreBatch}. */
     public RestoreProgress restoreBatch(InputStream request) throws IOException, InterruptedException {
+        inventory.registry().postponeLdapScan();
         RestoreBatch batch = RestoreBatch.parseDelimitedFrom(request);
         MailboxClient client = inventory.createClient(batch.getMailbox());
         try {

@@ -32,6 +32,7 @@ public final class AccountRegistry {
     private static final int SUFFIX_LENGTH = 12;
 
     final RecordedNames recordedNames;
+    final LdapScanLease scanLease = new LdapScanLease(this);
     private final KeyedClient client;
 
     public AccountRegistry(KeyedClient client) {
@@ -105,8 +106,20 @@ public final class AccountRegistry {
                         new MailboxClient(client, mailbox), new MailboxClient(client, former)));
     }
 
+    public boolean hasUsedLdap() {
+        return readRoot().getLdapStartEpochMillis() != 0;
+    }
+
     public long countMessages(String mailbox) {
         return new MailboxClient(client, mailbox).readUsage().join().getMessageCount();
+    }
+
+    /**
+     * Keeps a scan of the LDAP entries from starting within a minute, because it would miss mail that is being
+     * restored.
+     */
+    public void postponeLdapScan() {
+        scanLease.renewLease();
     }
 
     /** Returns a mailbox key that differs for each {@code seed}. It is no address, because no domain has a tilde. */

@@ -5,7 +5,6 @@ import static io.stageflow.mail.registry.AccountRegistry.hasCurrentAssignment;
 import com.google.protobuf.ByteString;
 import io.stageflow.mail.proto.Assignment;
 import io.stageflow.mail.proto.RegistryRoot;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -25,7 +24,6 @@ public final class LdapAccounts {
 
     static final String ENTRY_PREFIX = "Id:";
     private static final int CACHE_SLOT_COUNT = 1 << 15;
-    private static final long SCAN_LEASE_MILLIS = Duration.ofMinutes(1).toMillis();
 
     /** LDAP servers truncate times to seconds. */
     private static final long TIMESTAMP_RESOLUTION_MILLIS = 1000;
@@ -78,13 +76,7 @@ public final class LdapAccounts {
 
     /** Returns whether this node should scan the directory now. Concurrent scans are harmless. */
     public boolean tryAcquireScanLease() {
-        long nowMillis = System.currentTimeMillis();
-        RegistryRoot newRoot = registry.updateRoot(root -> {
-            if (root.getLdapScanLeaseEpochMillis() < nowMillis) {
-                root.setLdapScanLeaseEpochMillis(nowMillis + SCAN_LEASE_MILLIS);
-            }
-        });
-        return newRoot.getLdapScanLeaseEpochMillis() == nowMillis + SCAN_LEASE_MILLIS;
+        return registry.scanLease.tryAcquireLease();
     }
 
     /** Binds the mail that is stored under the addresses of {@code users} to their entries, and renews the lease. */
@@ -94,7 +86,7 @@ public final class LdapAccounts {
                 resolveMailbox(user);
             }
         });
-        registry.updateRoot(root -> root.setLdapScanLeaseEpochMillis(System.currentTimeMillis() + SCAN_LEASE_MILLIS));
+        registry.scanLease.renewLease();
     }
 
     public void completeScan() {

@@ -11,8 +11,10 @@ import com.unboundid.ldap.sdk.ModificationType;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.TestProcess;
 import io.stageflow.mail.directory.UserDirectory.Account;
+import io.stageflow.mail.proto.RegisterImage;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.LdapAccounts;
+import io.stageflow.mail.registry.RegistryTransfer;
 import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -217,6 +219,43 @@ class LdapUserStoreTest {
             StoredDirectory directory = openDirectory(server.url);
             assertThat(resolveMailboxes(directory, "local@a.test")).containsExactly("carol@a.test");
             assertUnavailable(directory, "team@a.test");
+        }
+    }
+
+    @Test
+    void skipsALocalPosixMemberWithoutAnAddressDespiteAnUnconfiguredServer() throws IOException {
+        Server server = new Server(
+                "include /etc/ldap/schema/cosine.schema\ninclude /etc/ldap/schema/nis.schema",
+                formatUser("carol", "uid: carol"),
+                formatEntry("daemon", "person", "sn: Example", "uid: daemon"),
+                formatReference("bob", "ldap://branch.invalid/cn=bob,o=test"),
+                formatEntry(
+                        "team",
+                        "posixGroup",
+                        "gidNumber: 2",
+                        "mail: team@a.test",
+                        "memberUid: carol",
+                        "memberUid: daemon"));
+        try (TestProcess _ = server.startProcess()) {
+            assertThat(resolveMailboxes(openDirectory(server.url), "team@a.test"))
+                    .containsExactly("carol@a.test");
+        }
+    }
+
+    @Test
+    void scansAgainAfterTheBackupOfAUserFileIsRestored() throws Exception {
+        Server server = new Server("", formatUser("bob"));
+        try (TestProcess _ = server.startProcess();
+                LDAPConnection administrator = server.connectAdministrator()) {
+            StoredDirectory directory = openDirectory(server.url);
+            awaitScan();
+            cluster.deliverMessage(BOB);
+            new RegistryTransfer(new AccountRegistry(cluster)).restoreRegister(RegisterImage.getDefaultInstance());
+
+            awaitScan();
+
+            replaceValue(administrator, "bob", "mail", "robert@a.test");
+            assertThat(resolveMailboxes(directory, "robert@a.test")).containsExactly(BOB);
         }
     }
 
