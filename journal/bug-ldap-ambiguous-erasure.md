@@ -16,3 +16,5 @@ address, and fails temporarily while one is unavailable. Not measured.
 **Open (CN7).** An entry that was never looked up while it had the address leaves no trace in the registry or in LDAP, so no
 code can tell this case from an address with one user. Refusing both would send every erasure to `--key`, which lacks the check
 for a current user. One test shows this as an expected failure.
+
+[Both are now refused](bug-ldap-unobserved-user.md).

@@ -44,6 +44,7 @@ record LifecycleRoutes(AdminServer server, MailboxInventory inventory, RestoreTa
                 "/mailboxes/resolve",
                 address -> target.directory().findMailbox(address).join().orElse(""));
         AccountLookup accounts = new AccountLookup(inventory.registry(), inventory.directory());
+        addJsonRoute("/mailboxes/recorded", accounts::findRecordedMailbox);
         addJsonRoute("/mailboxes/former", accounts::findFormerMailbox);
         addJsonRoute("/mailboxes/identity", accounts::identifyUser);
         addJsonRoute(

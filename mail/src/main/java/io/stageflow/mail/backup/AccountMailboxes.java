@@ -14,7 +14,12 @@ import java.util.Set;
 
 /** Relates accounts and mailboxes for the operator's commands: a mailbox's key does not name its user. */
 public record AccountMailboxes(StoredMailClient client) {
-    /** Returns the last mailbox of an address that has no user, or else {@code name} as a key. */
+    /** See {@link AccountLookup#findRecordedMailbox}. */
+    public String findRecordedMailbox(String name) {
+        return client.channel().sendName("/mailboxes/recorded", name, String.class);
+    }
+
+    /** See {@link AccountLookup#findFormerMailbox}. */
     public String findFormerMailbox(String name) {
         return client.channel().sendName("/mailboxes/former", name, String.class);
     }

@@ -45,7 +45,7 @@ public record AccountLookup(AccountRegistry registry, UserDirectory directory) {
      * Returns the mailbox that was last assigned to the address {@code name}, or else {@code name} as a key. Fails if
      * an LDAP address had several: lookups do not show which entry had it last.
      */
-    public String findFormerMailbox(String name) {
+    public String findRecordedMailbox(String name) {
         List<String> spellings = UserDirectory.listSpellings(name);
         List<String> ldapMailboxes = spellings.stream()
                 .flatMap(spelling -> registry.listLdapMailboxes(spelling).stream())
@@ -60,6 +60,20 @@ public record AccountLookup(AccountRegistry registry, UserDirectory directory) {
                 .flatMap(spelling -> registry.findLastMailbox(spelling).stream())
                 .findFirst()
                 .orElse(spellings.getFirst());
+    }
+
+    /**
+     * Like {@link #findRecordedMailbox}, but fails unless that is known to be the mailbox of the address's last user.
+     * An LDAP entry can have had any address between two of its lookups.
+     */
+    public String findFormerMailbox(String name) {
+        String mailbox = findRecordedMailbox(name);
+        if (AccountRegistry.getFirstAddress(name).equals(name) && registry.hasUsedLdap()) {
+            throw new IllegalArgumentException(
+                    "%s has no user, and LDAP does not show which entry had it last. Its only known mailbox=%s may be that of an earlier user. Name the mailbox with --key."
+                            .formatted(name, mailbox));
+        }
+        return mailbox;
     }
 
     /** Returns the register of a registry key, unless it is a note. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.stageflow.mail.lifecycle.AccountLookup;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.LdapAccounts;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AutoClose;
@@ -37,8 +36,10 @@ class LdapFormerMailboxTest {
     @Test
     void findsTheOnlyMailboxOfAnAddress() {
         deliverMessage("first", JONES);
-        assertThat(lookup.findFormerMailbox(JONES)).isEqualTo(SMITH);
-        assertThat(lookup.findFormerMailbox(MILLER)).isEqualTo(MILLER);
+        assertThat(lookup.findRecordedMailbox(JONES)).isEqualTo(SMITH);
+        assertThat(lookup.findRecordedMailbox(MILLER)).isEqualTo(MILLER);
+        String mailboxKey = AccountRegistry.createMailboxKey(MILLER, "third");
+        assertThat(lookup.findFormerMailbox(mailboxKey)).isEqualTo(mailboxKey);
     }
 
     @Test
@@ -70,9 +71,14 @@ class LdapFormerMailboxTest {
 
     /** The registry has this state too if the second entry had the address between two lookups. */
     @Test
-    @ExpectedFailure(issue = "CN7", message = "refusal of address")
     void refusesAnAddressWhoseLastUserWasNeverLookedUpThere() {
         assertAmbiguous(SMITH, SMITH);
+    }
+
+    @Test
+    void refusesAnAddressWhoseMailPredatesLdap() {
+        cluster.deliverMessage(JONES);
+        assertAmbiguous(JONES, JONES);
     }
 
     private void assertAmbiguous(String address, String candidateMailbox) {

@@ -70,11 +70,7 @@ final class MailboxCommand {
             MailboxImage mailbox = summarizeMailbox(client, name, isKey);
             MailUsage usage = MailUsage.sumFolders(mailbox.getMailbox(), mailbox);
             if (!isKey && !client.findMailbox(name).equals(Optional.of(usage.name()))) {
-                new AccountMailboxes(client).findCurrentUser(usage.name()).ifPresent(user -> {
-                    throw new UserError(
-                            "%s has no user, and its last mailbox=%s belongs to %s. To erase that, name the user or pass --key."
-                                    .formatted(name, usage.name(), user));
-                });
+                requireFormerMailbox(new AccountMailboxes(client), name, usage.name());
             }
             if (!isConfirmed) {
                 throw new UserError("mailbox=%s has %d messages. Pass --yes to erase them."
@@ -89,6 +85,18 @@ final class MailboxCommand {
         }
     }
 
+    /** Fails unless {@code mailbox} has no user now, and is that of the last user of {@code address}. */
+    private static void requireFormerMailbox(AccountMailboxes accounts, String address, String mailbox) {
+        accounts.findCurrentUser(mailbox).ifPresent(user -> {
+            throw new UserError(
+                    "%s has no user, and its last mailbox=%s belongs to %s. To erase that, name the user or pass --key."
+                            .formatted(address, mailbox, user));
+        });
+        if (!accounts.findFormerMailbox(address).equals(mailbox)) {
+            throw new UserError("the mailbox of %s changed during the command; run it again".formatted(address));
+        }
+    }
+
     private static Stream<MailboxImage> streamMailboxes(AdminClient client) {
         return RetryingChannel.createClient(client)
                 .streamPages(KeyShard.ALL)
@@ -98,7 +106,7 @@ final class MailboxCommand {
     private static MailboxImage summarizeMailbox(StoredMailClient client, String name, boolean isKey) {
         Optional<String> userMailbox = isKey ? Optional.empty() : client.findMailbox(name);
         MailboxImage mailbox = client.summarizeMailbox(userMailbox.orElseGet(
-                () -> isKey ? name.toLowerCase(Locale.ROOT) : new AccountMailboxes(client).findFormerMailbox(name)));
+                () -> isKey ? name.toLowerCase(Locale.ROOT) : new AccountMailboxes(client).findRecordedMailbox(name)));
         if (userMailbox.isEmpty() && mailbox.getFoldersCount() == 0) {
             throw new UserError("there is no user or mailbox " + name);
         }
