@@ -11,3 +11,5 @@
 **Test.** `ConcurrentKeywordTest`, which failed before the fix.
 
 **Cost.** An APPEND with keywords writes and deletes one more entry. A failed one blocks its bits until the reservation expires. A message that arrives after the expiry, in a folder whose 64 keywords are then in use, is still stored without the keyword.
+
+[A check on arrival](bug-reservations-depend-on-time.md) has since replaced the reservations.

@@ -14,3 +14,5 @@ path, and a replay could decide differently.
 
 **Cost.** For accounts with a quota, APPEND makes one change instead of a query, and each batch of a COPY sums the folders. A failed APPEND
 can hold its size for 60 s. An appended message that takes over 60 s to arrive can exceed the quota, like other accepted mail.
+
+[A check on arrival](bug-reservations-depend-on-time.md) has since replaced the reservations.

@@ -12,3 +12,5 @@ Waiting for its expiry would hold the upload's memory for a minute.
 **Test.** `ConcurrentQuotaTest.countsAnAppendThatIsOnItsWayToTheMailbox`.
 
 **Cost.** One more status in stage version 3. The nearly full mailbox still refuses the retry for up to 60 s.
+
+[A check on arrival](bug-reservations-depend-on-time.md) has since replaced the reservations.

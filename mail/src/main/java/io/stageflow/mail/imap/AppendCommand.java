@@ -10,6 +10,7 @@ import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.mailbox.ConditionalAppends;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.MailboxStage;
@@ -18,7 +19,6 @@ import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
-import io.stageflow.mail.proto.QuotaReservations.Reservation;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -64,6 +64,7 @@ final class AppendCommand {
         Source<Envelope> source = context.runtime().getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE);
         Upload<Envelope> upload = awaitAdmission(source, account.mailbox(), sizeBytes);
         long appendId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        boolean isConditional = account.quotaBytes() > 0 || flags.getKeywordsCount() > 0;
         int folderId;
         MailboxReply target;
         try {
@@ -75,17 +76,14 @@ final class AppendCommand {
                 throw ImapException.createNo(NOT_STORED_TEXT);
             }
             folderId = client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_TARGET);
-            target = prepareFolder(
-                    client,
-                    folderId,
-                    flags,
-                    account.quotaBytes(),
-                    Reservation.newBuilder().setAppendId(appendId).setSizeBytes(sizeBytes));
+            target = prepareFolder(client, folderId, flags, isConditional);
         } catch (IOException | RuntimeException failure) {
             upload.abort();
             throw failure;
         }
-        MailboxCommand.Builder command = MessageUploads.createCommand(folderId, folderName, target);
+        MailboxCommand.Builder command = MessageUploads.createCommand(folderId, folderName, target)
+                .setIsConditionalAppend(isConditional)
+                .setQuotaBytes(account.quotaBytes());
         command.getAppendBuilder()
                 .setFlags(flags)
                 .getMessageBuilder()
@@ -104,24 +102,19 @@ final class AppendCommand {
             // The message may appear despite the failure, so the connection ends without a NO (I3).
             throw failure;
         }
-        return ImapSession.formatCompletion(
-                        "APPEND",
-                        awaitResponseCode(client, folderId, target.getState().getLastUid() + 1, appendId))
+        return ImapSession.formatCompletion("APPEND", awaitResponseCode(client, folderId, target, appendId))
                 + ", queued as " + queueId;
     }
 
-    /**
-     * Reserves the keywords and the size, so that the folder need not reject the message. Returns the folder's state.
-     */
+    /** Returns the folder's state before the message. */
     private static MailboxReply prepareFolder(
-            MailboxClient client, int folderId, FlagSet flags, long quotaBytes, Reservation.Builder reservation) {
-        MailboxCommand.Builder command =
-                MailboxCommand.newBuilder().setFolderId(folderId).setAddFlags(flags);
-        if (quotaBytes > 0 || flags.getKeywordsCount() > 0) {
-            command.setQuotaBytes(quotaBytes).setReservation(reservation);
-        }
+            MailboxClient client, int folderId, FlagSet flags, boolean isConditional) {
+        MailboxCommand.Builder command = MailboxCommand.newBuilder()
+                .setFolderId(folderId)
+                .setAddFlags(flags)
+                .setIsConditionalAppend(true);
         try {
-            return command.hasReservation() ? client.executeCommand(command) : client.readState(folderId);
+            return isConditional ? client.executeCommand(command) : client.readState(folderId);
         } catch (MailboxException rejection) {
             throw rejection.describeAsTarget();
         }
@@ -146,33 +139,48 @@ final class AppendCommand {
         return !hasFailed;
     }
 
-    /** The message has reached the mailbox, so a failure ends the connection without a NO. */
-    private static String awaitResponseCode(MailboxClient client, int folderId, long firstUid, long appendId)
+    /** The message has reached the mailbox, so a failure other than its refusal ends the connection without a NO. */
+    private static String awaitResponseCode(MailboxClient client, int folderId, MailboxReply target, long appendId)
             throws IOException {
+        String failureText = "The message has reached the mailbox, but the result cannot be read";
+        MailboxReply laterReply;
         try {
-            return MailboxRetries.retryWhileUnavailable(
-                    () -> findResponseCode(client, folderId, firstUid, appendId),
-                    "The message is stored, but its UID cannot be read");
-        } catch (MailboxException rejection) {
-            if (rejection.getStatus() == MailboxReply.Status.FOLDER_RENAMED) {
-                // The client would apply the code to the name, which may belong to another folder now.
-                return "";
+            Optional<String> responseCode = MailboxRetries.retryWhileUnavailable(
+                    () -> findResponseCode(client, folderId, target.getState().getLastUid() + 1, appendId),
+                    failureText);
+            if (responseCode.isPresent()) {
+                return responseCode.get();
             }
+            laterReply = MailboxRetries.retryWhileUnavailable(
+                    () -> client.withRequiredName("").peekState(folderId), failureText);
+        } catch (MailboxException rejection) {
             throw new IOException("The folder was deleted, possibly before the message arrived", rejection);
         }
+        ConditionalAppends.findRefusal(target, laterReply, appendId).ifPresent(status -> {
+            throw new MailboxException(status);
+        });
+        return "";
     }
 
-    /** Returns no code if another session has expunged the message. */
-    private static String findResponseCode(MailboxClient client, int folderId, long firstUid, long appendId) {
+    /** Returns no code if the message was refused, or another session has expunged it or renamed the folder. */
+    private static Optional<String> findResponseCode(MailboxClient client, int folderId, long firstUid, long appendId) {
         long endUid = firstUid + MailboxStage.BATCH_SIZE;
-        return readResponseCode(client, folderId, SequenceSets.createRange(firstUid, endUid), appendId)
-                // A replay may have skipped a million UIDs, so only those that exist are read.
-                .or(() -> readResponseCode(
-                        client,
-                        folderId,
-                        SequenceSets.computeDifference(client.readUids(folderId), SequenceSets.createRange(1, endUid)),
-                        appendId))
-                .orElse("");
+        try {
+            return readResponseCode(client, folderId, SequenceSets.createRange(firstUid, endUid), appendId)
+                    // A replay may have skipped a million UIDs, so only those that exist are read.
+                    .or(() -> readResponseCode(
+                            client,
+                            folderId,
+                            SequenceSets.computeDifference(
+                                    client.readUids(folderId), SequenceSets.createRange(1, endUid)),
+                            appendId));
+        } catch (MailboxException rejection) {
+            if (rejection.getStatus() != MailboxReply.Status.FOLDER_RENAMED) {
+                throw rejection;
+            }
+            // The client would apply the code to the name, which may belong to another folder now.
+            return Optional.empty();
+        }
     }
 
     private static Optional<String> readResponseCode(

@@ -359,11 +359,9 @@ final class ImapSession implements Runnable {
                         .formatted(Folders.MAX_FOLDER_COUNT, Folders.MAX_NAME_LENGTH, Keywords.MAX_COUNT);
             case UID_VALIDITY_CHANGED -> "The UIDVALIDITY has changed; select the folder again";
             case OVER_QUOTA -> "[OVERQUOTA] The mailbox would exceed its quota";
-            case QUOTA_RESERVED ->
-                "[UNAVAILABLE] An unfinished APPEND has reserved the remaining quota; try again later";
             case MESSAGE_EXPUNGED -> "[EXPUNGEISSUED] Another session expunged some of the messages";
             case COPY_ABORTED -> "[UNAVAILABLE] The COPY stalled";
-            case OK, NO_SUCH_COPY, UNSUPPORTED, PREVIOUS_MESSAGE_MISSING, DELETION_IN_PROGRESS, UNRECOGNIZED ->
+            case OK, NO_SUCH_COPY, UNSUPPORTED, PREVIOUS_MESSAGE_MISSING, UNRECOGNIZED ->
                 "[SERVERBUG] The mailbox answered with status=" + status;
         };
     }

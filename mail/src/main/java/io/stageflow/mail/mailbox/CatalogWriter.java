@@ -21,17 +21,11 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
     /** Bounds the entries of retired values. Names that share one can only cause a needless change of UIDVALIDITY. */
     private static final int NAME_HASH_MASK = (1 << 20) - 1;
 
-    /** How long a deletion without progress keeps its folder from being renamed. It exceeds a request's timeout. */
-    private static final long DELETION_LEASE_SECONDS = 15;
-
     void applyCommand(MailboxCommand command, MailboxReply.Builder reply) {
         switch (command.getActionCase()) {
             case CREATE_FOLDER -> createFolder(command.getCreateFolder(), command.getProposedUidValidity());
             case DELETE_FOLDER -> deleteFolder(command, reply);
-            case RENAME_FOLDER ->
-                renameFolder(
-                        command.getRenameFolder().getName(),
-                        command.getRenameFolder().getNewName());
+            case RENAME_FOLDER -> renameFolder(command, reply);
             case SUBSCRIBE -> setSubscription(command.getSubscribe(), true);
             case UNSUBSCRIBE -> setSubscription(command.getUnsubscribe(), false);
             case SET_DELETED_IMPORT -> ImportRecords.setDeletedImport(state, command.getSetDeletedImport());
@@ -66,7 +60,7 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
             writer.messageTable
                     .readBatch(command.getUidsList())
                     .forEach(message -> copies.expungeMessage(writer, message));
-            writer.folder.setDeletionEpochSeconds(epochSeconds);
+            writer.folder.setDeletionBatchCount(writer.folder.getDeletionBatchCount() + 1);
             writer.saveFolder();
             if (writer.folder.getMessageCount() > 0) {
                 reply.setIsIncomplete(true);
@@ -81,7 +75,9 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
         CatalogStore.writeExcerpt(state, catalog, Folders.removeFolder(catalog, folder));
     }
 
-    private void renameFolder(String name, String newName) {
+    private void renameFolder(MailboxCommand command, MailboxReply.Builder reply) {
+        String name = command.getRenameFolder().getName();
+        String newName = command.getRenameFolder().getNewName();
         FolderCatalog catalog = CatalogStore.readExcerpt(
                 state,
                 NameRange.ofName(name),
@@ -99,9 +95,22 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
             FolderEntry folder = catalog.getFolders(index);
             if (!folder.equals(renamed.getFolders(index))) {
                 FolderWriter writer = openFolder(folder.getFolderId());
-                requireNoDeletion(writer);
                 writersByOldName.put(folder.getName(), writer);
                 writersByNewName.put(renamed.getFolders(index).getName(), writer);
+            }
+        }
+        long deletionBatchCount = writersByOldName.values().stream()
+                .mapToLong(writer -> writer.folder.getDeletionBatchCount())
+                .sum();
+        if (deletionBatchCount != 0) {
+            if (deletionBatchCount != command.getStalledDeletionBatchCount()) {
+                // The rename would make the deletion fail after it has expunged messages.
+                reply.setDeletionBatchCount(deletionBatchCount);
+                return;
+            }
+            for (FolderWriter writer : writersByOldName.values()) {
+                writer.folder.clearDeletionBatchCount();
+                writer.saveFolder();
             }
         }
         CatalogStore.writeExcerpt(state, catalog, renamed);
@@ -116,14 +125,6 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
                 writer.saveFolder();
             }
         });
-    }
-
-    /** A rename would make the deletion fail after it has expunged messages. */
-    private void requireNoDeletion(FolderWriter writer) {
-        long deletionEpochSeconds = writer.folder.getDeletionEpochSeconds();
-        if (deletionEpochSeconds != 0 && Math.abs(epochSeconds - deletionEpochSeconds) < DELETION_LEASE_SECONDS) {
-            throw new MailboxException(MailboxReply.Status.DELETION_IN_PROGRESS);
-        }
     }
 
     private void setSubscription(String name, boolean isSubscribed) {

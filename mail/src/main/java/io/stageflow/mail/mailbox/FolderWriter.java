@@ -31,7 +31,7 @@ final class FolderWriter extends FolderReader {
     private final SequenceSet flaggedUids = new SequenceSet();
     private final SequenceSet expungedUids = new SequenceSet();
 
-    /** The keywords that this call has defined, or found on a message or in a reservation. */
+    /** The keywords that this call has defined, or found on a message. */
     private long usedKeywordMask;
 
     /** {@code epochSeconds} is the time of the command or delivery. */
@@ -99,9 +99,6 @@ final class FolderWriter extends FolderReader {
         if (mask == 0 && folder.getKeywordsCount() < Keywords.MAX_COUNT) {
             mask = 1L << folder.getKeywordsCount();
             folder.addKeywords(keyword);
-        }
-        if (mask == 0) {
-            usedKeywordMask |= MailboxUsage.readReservedKeywordMask(state, folderId, epochSeconds);
         }
         while (mask == 0 && usedKeywordMask != -1 && !isVersion1) {
             int index = Long.numberOfTrailingZeros(~usedKeywordMask);
@@ -177,7 +174,7 @@ final class FolderWriter extends FolderReader {
     /** Emits the output of a new message, and returns its stored form. */
     private StoredMessage emitMessage(MailboxCommand.Append append) {
         List<String> keywords = append.getFlags().getKeywordsList();
-        // Once its reservation has expired, a keyword can lose its bit, which must not cost the message.
+        // A message that must not be refused is stored without the keywords that have lost their bits.
         long keywordMask = isVersion1
                 ? defineKeywords(keywords)
                 : keywords.stream().mapToLong(this::defineKeyword).reduce(0, (left, right) -> left | right);

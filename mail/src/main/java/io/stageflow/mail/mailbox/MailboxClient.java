@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -44,6 +45,9 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
     public static final long MAX_SKIPPED_UID = FolderReader.MAX_SKIPPED_UID;
 
     private static final Duration RENAME_RETRY_DELAY = Duration.ofMillis(200);
+
+    /** How long a rename waits for a deletion without progress. It exceeds a request's timeout. */
+    private static final Duration DELETION_STALL_TIMEOUT = Duration.ofSeconds(15);
 
     private static final StateQuery USAGE_QUERY =
             StateQuery.newBuilder().setUsage(true).build();
@@ -233,18 +237,26 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
 
     /** Renames a folder and its descendants. If one of them is being deleted, it waits for the end of that. */
     public void renameFolder(String name, String newName) {
+        renameFolder(name, newName, System::nanoTime);
+    }
+
+    public void renameFolder(String name, String newName, LongSupplier nanoClock) {
+        MailboxCommand.Builder command = MailboxCommand.newBuilder();
+        command.getRenameFolderBuilder().setName(name).setNewName(newName);
+        long knownBatchCount = 0;
+        long progressNanos = 0;
         while (true) {
-            try {
-                executeCommand(MailboxCommand.newBuilder()
-                        .setRenameFolder(
-                                MailboxCommand.Rename.newBuilder().setName(name).setNewName(newName)));
+            long batchCount = executeCommand(command).getDeletionBatchCount();
+            if (batchCount == 0) {
                 return;
-            } catch (MailboxException rejection) {
-                if (rejection.getStatus() != MailboxReply.Status.DELETION_IN_PROGRESS) {
-                    throw rejection;
-                }
-                LockSupport.parkNanos(RENAME_RETRY_DELAY.toNanos());
             }
+            if (batchCount != knownBatchCount) {
+                knownBatchCount = batchCount;
+                progressNanos = nanoClock.getAsLong();
+            } else if (nanoClock.getAsLong() - progressNanos >= DELETION_STALL_TIMEOUT.toNanos()) {
+                command.setStalledDeletionBatchCount(batchCount);
+            }
+            LockSupport.parkNanos(RENAME_RETRY_DELAY.toNanos());
         }
     }
 

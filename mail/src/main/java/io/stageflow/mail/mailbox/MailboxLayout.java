@@ -19,8 +19,6 @@ enum MailboxLayout {
     RETIRED_UID_VALIDITY('V'),
     /** The ImportProgress of a deleted folder, by its source name. */
     DELETED_IMPORT('I'),
-    /** The QuotaReservations, unless there are none. */
-    QUOTA_RESERVATIONS('A'),
     /** A FolderState. INBOX and Junk have none until they are used. */
     FOLDER('F'),
     /** A StoredMessage that has no {@link #DELIVERY} entry, by UID. */

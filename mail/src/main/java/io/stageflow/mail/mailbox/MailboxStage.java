@@ -197,19 +197,13 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                         Math.max(writer.folder.getLastClaimedUid(), command.getClaimRecentUpToUid()));
             default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
         }
-        if (command.hasReservation() && CommandConditions.isInEffect(state)) {
-            MailboxUsage.addReservation(
-                    state, command, writer.defineKeywords(command.getAddFlags().getKeywordsList()));
-        }
+        ConditionalAppends.recordPreparation(state, writer.folder, command);
         reply.getStateBuilder().clearKeywords().addAllKeywords(writer.folder.getKeywordsList());
         writer.saveFolder();
     }
 
     private static void applyUpload(KeyedState state, MailboxCommand.Builder command, BodyReference body) {
         MessageUploads.getMessage(command).setBodyReference(ByteString.copyFrom(body.encoded()));
-        if (command.hasAppend() && CommandConditions.isInEffect(state)) {
-            MailboxUsage.releaseReservation(state, command.build());
-        }
         boolean isReplayed = command.getReplayCount() != state.getReplayCount();
         if (isReplayed) {
             // A replay restores the message, but its folder and the import's previous message may be lost.
@@ -233,6 +227,9 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     private static void addMessages(
             KeyedState state, MailboxCommand command, boolean isReplayed, MailboxReply.Builder reply) {
         try {
+            if (!isReplayed) {
+                ConditionalAppends.checkAppend(state, command);
+            }
             FolderWriter writer = FolderWriter.openFolder(
                     state, command.getFolderId(), MailboxReply.Status.NO_SUCH_TARGET, command.getEpochSeconds());
             if (command.hasAppend()) {

@@ -10,7 +10,9 @@ import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,16 +64,30 @@ class ConcurrentFolderChangeTest {
         assertThat(client.runCommand("LIST \"\" *")).doesNotContain("Old", "Kept");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-60, 60})
+    void renameWithAWrongClockDoesNotInterruptADelete(int clockOffsetSeconds) throws IOException {
+        MailboxCommand.Builder rename = MailboxCommand.newBuilder();
+        rename.getRenameFolderBuilder().setName("Old").setNewName("Kept");
+        fixture.requests.interceptBatch(1, runBefore(() -> fixture.executeAtOffset(clockOffsetSeconds, rename)));
+        client.runCommand("DELETE Old");
+        assertThat(client.runCommand("LIST \"\" *")).doesNotContain("Old", "Kept");
+    }
+
     @Test
     void interruptedDeleteBlocksRenameOnlyUntilItsLeaseExpires() throws IOException {
         fixture.requests.interceptBatch(1, _ -> ImapFixture.createUnavailableReply());
         assertThat(client.tryCommand("DELETE Old")).contains("tag NO [UNAVAILABLE]");
-        fixture.executeAtOffset(
-                60,
-                MailboxCommand.newBuilder()
-                        .setRenameFolder(MailboxCommand.Rename.newBuilder()
-                                .setName("Old")
-                                .setNewName("Kept")));
+        AtomicLong nowNanos = new AtomicLong();
+        new MailboxClient(fixture.requests, ImapFixture.USER)
+                .renameFolder(
+                        "Old",
+                        "Renamed",
+                        () -> nowNanos.getAndAdd(Duration.ofSeconds(15).toNanos()));
+        // The next rename does not wait again.
+        MailboxCommand.Builder rename = MailboxCommand.newBuilder();
+        rename.getRenameFolderBuilder().setName("Renamed").setNewName("Kept");
+        fixture.executeAtOffset(0, rename);
         assertThat(client.runCommand("STATUS Kept (MESSAGES)")).contains("MESSAGES 768");
     }
 

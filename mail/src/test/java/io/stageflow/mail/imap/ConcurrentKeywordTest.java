@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A folder has one free keyword bit, and two sessions define a keyword each. */
 class ConcurrentKeywordTest {
     @Test
-    void reservesTheKeywordsOfAnAppendUntilItReachesTheMailbox(@TempDir Path directory) throws Exception {
+    void refusesAnAppendWhoseKeywordBitIsReassignedBeforeItArrives(@TempDir Path directory) throws Exception {
         try (ImapFixture fixture = new ImapFixture(directory)) {
             fixture.deliverMessage("\na");
             Client client = fixture.selectInbox();
@@ -27,15 +27,15 @@ class ConcurrentKeywordTest {
             appendingClient.sendLine("tag APPEND INBOX (First) {1+}\nb");
             await().until(() -> source.getHeldCommitCount() > 0);
 
-            String response = client.tryCommand("STORE 1 +FLAGS (Second)");
+            client.runCommand("STORE 1 +FLAGS (Second)");
             source.releaseCommits();
 
-            assertThat(appendingClient.readUntil("tag ")).contains("tag OK");
-            client.runCommand("NOOP");
-            assertThat(client.runCommand("SEARCH KEYWORD First")).contains("* SEARCH 2");
-            assertThat(response).contains("tag NO [LIMIT]");
-            client.runCommand("STORE 2 -FLAGS (First)");
-            client.runCommand("STORE 1 +FLAGS (Second)");
+            assertThat(appendingClient.readUntil("tag ")).contains("tag NO [LIMIT]");
+            assertThat(client.runCommand("SEARCH ALL")).endsWith("* SEARCH 1\n");
+            assertThat(client.runCommand("SEARCH KEYWORD Second")).endsWith("* SEARCH 1\n");
+            client.runCommand("STORE 1 -FLAGS (Second)");
+            appendingClient.runCommand("APPEND INBOX (First) {1+}\nb");
+            assertThat(client.runCommand("SEARCH KEYWORD First")).endsWith("* SEARCH 2\n");
         }
     }
 }
