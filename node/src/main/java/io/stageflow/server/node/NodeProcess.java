@@ -57,6 +57,7 @@ public final class NodeProcess {
     private static <I> void startNode(Settings settings, NodeSettings nodeSettings, Application<I> application)
             throws IOException, InterruptedException {
         ProductionEnvironment environment = new ProductionEnvironment(nodeSettings);
+        LegacyCopyDetector.markCopy(nodeSettings.dataDirectory(), environment.getKeyValueStore());
         ClusterMap initialMap = new BootstrapRunner(environment, nodeSettings).obtainMap();
         Graph<I> graph = application.createGraph();
         ClusterNode<I> startedNode = environment.callOnEventLoop(() -> {

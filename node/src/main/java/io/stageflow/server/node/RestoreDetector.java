@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
  * so that a restore over the existing files changes it too.
  */
 final class RestoreDetector {
+    static final String FILE_NAME = "origin";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(RestoreDetector.class);
     private static final Duration REPLACEMENT_INTERVAL = Duration.ofSeconds(5);
 
@@ -45,7 +47,7 @@ final class RestoreDetector {
         this.environment = environment;
         this.node = node;
         this.partitions = node.getKeyedClient();
-        this.file = dataDirectory.resolve("origin");
+        this.file = dataDirectory.resolve(FILE_NAME);
         this.executor = environment.createBlockingExecutor("restore-detector", 1);
     }
 

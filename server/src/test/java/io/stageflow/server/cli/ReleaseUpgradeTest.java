@@ -5,7 +5,6 @@ import static io.stageflow.server.cli.ReleaseCluster.assertExtends;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.server.cli.ReleaseCluster.FolderContent;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -37,7 +36,6 @@ class ReleaseUpgradeTest {
 
     /** The extracted data directories are copies, so their originals may have assigned the next UIDs. */
     @Test
-    @ExpectedFailure(issue = "TO11", message = "UIDs skipped after a start on copies")
     void skipsUidsOnCopiesFromBeforeTheUpgrade() throws Exception {
         try (ReleaseCluster cluster = new ReleaseCluster(directory, "0.1.0")) {
             cluster.startNodes();

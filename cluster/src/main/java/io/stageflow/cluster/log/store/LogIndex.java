@@ -65,6 +65,11 @@ public final class LogIndex {
                 .array();
     }
 
+    /** Returns the stored states of all streams, also before the log is opened. Blocks. */
+    public static List<StreamState> readStreams(KeyValueStore store) {
+        return new LogIndex(store, 0).listStreams();
+    }
+
     SegmentUsage getUsage(long segmentId) {
         return SegmentUsage.decodeValue(store.get(createUsageKey(segmentId)));
     }
