@@ -1,5 +1,8 @@
 package io.stageflow.mail.backup;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Iterator;
+import com.google.protobuf.ByteString;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.proto.DetachedMailboxes;
 import io.stageflow.mail.proto.KeyCursor;
@@ -23,10 +26,48 @@ import java.util.stream.Stream;
 record RegistryRestore(StoredMailClient client, TransferJobs jobs, SnapshotSet backup) {
     private static final int MAX_PAGE_LENGTH = 64;
 
+    /** The size of the registry files per bucket. */
+    private static final int BUCKET_SIZE_BYTES = 1 << 20;
+
+    /** Limits the open files. */
+    private static final int MAX_BUCKET_COUNT = 200;
+
     /** {@code files} are the registry files of the snapshots, oldest first. */
     void restoreRegistry(List<Path> files, Set<String> confirmedAddresses) throws IOException {
-        Map<String, RegisterImage> imagesByName = readNewestRegisters(files);
-        addMissingRegisters(imagesByName);
+        long sizeBytes = files.stream().mapToLong(file -> file.toFile().length()).sum();
+        restoreRegistry(files, confirmedAddresses, Math.clamp(sizeBytes / BUCKET_SIZE_BYTES + 1, 1, MAX_BUCKET_COUNT));
+    }
+
+    /** Holds the registers of one bucket in memory at a time. */
+    void restoreRegistry(List<Path> files, Set<String> confirmedAddresses, int bucketCount) throws IOException {
+        try (RegisterBuckets registers = new RegisterBuckets(bucketCount);
+                RegisterBuckets defaults = new RegisterBuckets(bucketCount);
+                RegisterBuckets renames = new RegisterBuckets(bucketCount);
+                RegisterBuckets detachedMailboxes = new RegisterBuckets(bucketCount)) {
+            boolean hasFingerprints = addRegisters(files, registers);
+            addDefaultRegisters(defaults, hasFingerprints);
+            unbindEntries();
+            for (int index = 0; index < bucketCount; index++) {
+                for (List<RegisterImage> page : selectNewestRegisters(registers.readBucket(index), defaults.readBucket(index)).stream()
+                        .gather(Gatherers.windowFixed(MAX_PAGE_LENGTH))
+                        .toList()) {
+                    addResults(restoreRegisters(RegisterImages.newBuilder().addAllRegisters(page), confirmedAddresses), renames, detachedMailboxes);
+                }
+            }
+            for (int index = 0; index < bucketCount; index++) {
+                Set<String> newAddresses = Set.copyOf(restoreRenames(
+                        selectNewestRegisters(registers.readBucket(index), defaults.readBucket(index)), renames.readBucket(index)));
+                detachedMailboxes.readBucket(index).stream()
+                        .filter(image -> !newAddresses.contains(image.getName()))
+                        .forEach(image -> jobs.reportWarning(
+                        "%s has an empty mailbox, because its password hash does not identify the user of the backup. If it is the same person, run: directory attach %<s %s"
+                                .formatted(image.getName(), image.getValue().toStringUtf8())));
+            }
+        }
+        client.channel().sendName("/restore/registry-end", backup.computeId(), Boolean.class);
+    }
+
+    private void unbindEntries() {
         client.streamPages(KeyCursor.newBuilder().setOmitsMailboxes(true))
                 .filter(page -> page.getRegistersCount() > 0)
                 .forEach(page -> client.sendMessage(
@@ -34,47 +75,58 @@ record RegistryRestore(StoredMailClient client, TransferJobs jobs, SnapshotSet b
                         RegisterImages.newBuilder()
                                 .addAllRegisters(page.getRegistersList())
                                 .build()));
-        DetachedMailboxes.Builder detached = DetachedMailboxes.newBuilder();
-        for (List<RegisterImage> page : imagesByName.values().stream()
-                .gather(Gatherers.windowFixed(MAX_PAGE_LENGTH))
-                .toList()) {
-            detached.mergeFrom(restoreRegisters(RegisterImages.newBuilder().addAllRegisters(page), confirmedAddresses));
+    }
+
+    /** A detached mailbox is stored as the value of its address. */
+    private static void addResults(DetachedMailboxes results, RegisterBuckets renames, RegisterBuckets detachedMailboxes) throws IOException {
+        for (RegisterImage rename : results.getRenamesList()) {
+            renames.addRegister(rename.getNewAddress(), rename);
         }
-        restoreRenames(imagesByName.values(), detached.getRenamesList()).forEach(detached::removeMailboxesByAddress);
-        detached.getMailboxesByAddressMap()
-                .forEach((address, mailbox) -> jobs.reportWarning(
-                        "%s has an empty mailbox, because its password hash does not identify the user of the backup. If it is the same person, run: directory attach %<s %s"
-                                .formatted(address, mailbox)));
-        client.channel().sendName("/restore/registry-end", backup.computeId(), Boolean.class);
+        for (Map.Entry<String, String> entry : results.getMailboxesByAddressMap().entrySet()) {
+            detachedMailboxes.addRegister(entry.getKey(), RegisterImage.newBuilder().setName(entry.getKey())
+                    .setValue(ByteString.copyFromUtf8(entry.getValue())).build());
+        }
+    }
+
+    /** Returns whether a register has a user's fingerprint. */
+    private static boolean addRegisters(List<Path> files, RegisterBuckets registers) throws IOException {
+        AtomicBoolean hasFingerprints = new AtomicBoolean();
+        for (Path file : files) {
+            Snapshot.visitRegisters(file, page -> {
+                for (RegisterImage image : page.getRegistersList()) {
+                    registers.addRegister(image.getName(), image);
+                    hasFingerprints.compareAndSet(false, image.hasUserFingerprint());
+                }
+            });
+        }
+        return hasFingerprints.get();
     }
 
     /** A register is saved under its own key and with its mailboxes, at different times. */
-    private static Map<String, RegisterImage> readNewestRegisters(List<Path> files) throws IOException {
+    private static Collection<RegisterImage> selectNewestRegisters(List<RegisterImage> images, List<RegisterImage> defaults) {
         Map<String, RegisterImage> imagesByName = new LinkedHashMap<>();
-        for (Path file : files) {
-            Snapshot.visitRegisters(
-                    file,
-                    page -> page.getRegistersList()
-                            .forEach(image ->
-                                    imagesByName.merge(image.getName(), image, RegistryTransfer::selectNewerImage)));
-        }
-        return imagesByName;
+        images.forEach(image -> imagesByName.merge(image.getName(), image, RegistryTransfer::selectNewerImage));
+        defaults.forEach(image -> imagesByName.putIfAbsent(image.getName(), image));
+        return imagesByName.values();
     }
 
     /** The backups of earlier releases lack a register that was created during the backup. Its user is unknown. */
-    private void addMissingRegisters(Map<String, RegisterImage> imagesByName) throws IOException {
+    private void addDefaultRegisters(RegisterBuckets defaults, boolean hasFingerprints) throws IOException {
         RegisterImage.Builder unknownUser = RegisterImage.newBuilder();
-        if (imagesByName.values().stream().anyMatch(RegisterImage::hasUserFingerprint)) {
+        if (hasFingerprints) {
             unknownUser.setUserFingerprint(0);
         }
         for (Snapshot snapshot : backup.snapshots()) {
             try (Stream<MailboxFiles> mailboxes = snapshot.streamMailboxes()) {
-                mailboxes
+                Iterator<String> addresses = mailboxes
                         .flatMap(files -> readMailboxKey(files).stream())
                         .filter(mailbox ->
                                 AccountRegistry.getFirstAddress(mailbox).equals(mailbox))
-                        .forEach(address -> imagesByName.putIfAbsent(
-                                address, unknownUser.setName(address).build()));
+                        .iterator();
+                while (addresses.hasNext()) {
+                    String address = addresses.next();
+                    defaults.addRegister(address, unknownUser.setName(address).build());
+                }
             }
         }
     }
