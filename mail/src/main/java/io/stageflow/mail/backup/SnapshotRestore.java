@@ -151,7 +151,7 @@ public record SnapshotRestore(
                     .setSummary(
                             namePrefix.isEmpty()
                                     ? target
-                                    : target.setImportProgress(ImportProgress.getDefaultInstance()));
+                                    : target.clearGuid().setImportProgress(ImportProgress.getDefaultInstance()));
             try {
                 long resumedUid = restoreFolder(
                         files, batch, new ArrayDeque<>(messages), summary.getLastUid() + (hasRoomForGap ? uidGap : 1));

@@ -1,5 +1,6 @@
 package io.stageflow.mail.lifecycle;
 
+import io.stageflow.mail.mailbox.FolderGuid;
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReclaimedException;
@@ -107,6 +108,7 @@ public record MailboxInventory(
                             .setSizeBytes(reply.getState().getSizeBytes())
                             .setReplayCount(reply.getReplayCount())
                             .setRestoredSourceName(reply.getState().getRestoredSourceName())
+                            .setGuid(FolderGuid.computeGuid(mailbox, folder.getFolderId(), reply.getUidValidity(), reply.getState()))
                             .setImportProgress(ImportRecords.getProgress(reply.getState()));
                 }
             } catch (MailboxException rejection) {

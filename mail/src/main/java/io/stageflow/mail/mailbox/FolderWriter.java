@@ -195,13 +195,13 @@ final class FolderWriter extends FolderReader {
      */
     void importMessages(MailboxCommand.Import batch, MailboxReply.Builder reply) {
         long sourceValidity = batch.getSourceUidValidity();
-        if (folder.getSourceUidValidity() != 0 && folder.getSourceUidValidity() != sourceValidity) {
+        boolean hasImportRecords = ImportRecords.isInEffect(state);
+        if (!hasImportRecords && hasOtherSourceUidValidity(batch)) {
             throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED);
         }
         batch.getMessagesList()
                 .forEach(append -> defineKeywords(append.getFlags().getKeywordsList()));
         selectImportedUidValidity(batch);
-        boolean hasImportRecords = ImportRecords.isInEffect(state);
         if (hasImportRecords) {
             ImportRecords.recordSourceName(folder, batch);
         }
@@ -255,7 +255,14 @@ final class FolderWriter extends FolderReader {
             }
         } else if (folder.getLastUid() == 0 && (isVersion1 || canAdoptUidValidity(previousValue, sourceValue))) {
             setUidValidity(sourceValue);
+        } else if (hasOtherSourceUidValidity(batch) && previousValue <= sourceValue) {
+            // A rename has raised the source's value. Only a folder with the source's UIDs can adopt it.
+            assignUidValidity(previousValue == folder.getSourceUidValidity() ? previousValue : sourceValue, sourceValue);
         }
+    }
+
+    private boolean hasOtherSourceUidValidity(MailboxCommand.Import batch) {
+        return folder.getSourceUidValidity() != 0 && folder.getSourceUidValidity() != batch.getSourceUidValidity();
     }
 
     private void advanceSourceUid(long sourceUid) {

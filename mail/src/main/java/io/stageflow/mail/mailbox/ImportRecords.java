@@ -25,6 +25,7 @@ public final class ImportRecords {
         return ImportProgress.newBuilder()
                 .setSourceName(folder.getSourceName())
                 .setSourceId(folder.getSourceId())
+                .setSourceGuid(folder.getSourceGuid())
                 .setSourceUidValidity(folder.getSourceUidValidity())
                 .setLastSourceUid(folder.getLastSourceUid())
                 .build();
@@ -51,7 +52,8 @@ public final class ImportRecords {
 
     /** Whether {@code batch} belongs to another source than the folder's progress, or to a restore that has ended. */
     static boolean hasOtherSource(FolderStateOrBuilder folder, MailboxCommand.Import batch) {
-        return (folder.getSourceUidValidity() != 0 && folder.getSourceUidValidity() != batch.getSourceUidValidity())
+        boolean hasSameGuid = !batch.getSourceGuid().isEmpty() && batch.getSourceGuid().equals(folder.getSourceGuid());
+        return (folder.getSourceUidValidity() != 0 && folder.getSourceUidValidity() != batch.getSourceUidValidity() && !hasSameGuid)
                 || (!folder.getSourceId().isEmpty() && !folder.getSourceId().equals(batch.getSourceId()))
                 || (batch.getIsRestore() && !folder.getRestoredSourceName().isEmpty());
     }
@@ -60,6 +62,9 @@ public final class ImportRecords {
     static void recordSourceName(FolderState.Builder folder, MailboxCommand.Import batch) {
         if (!batch.getSourceName().isEmpty() && (!batch.getIsRestore() || folder.getSourceUidValidity() == 0)) {
             folder.setSourceName(batch.getSourceName());
+        }
+        if (!batch.getSourceGuid().isEmpty()) {
+            folder.setSourceGuid(batch.getSourceGuid());
         }
     }
 
@@ -72,10 +77,14 @@ public final class ImportRecords {
         ImportProgress progress = replacement.getProgress();
         folder.setSourceName(progress.getSourceName())
                 .setSourceId(progress.getSourceId())
+                .setSourceGuid(progress.getSourceGuid())
                 .setSourceUidValidity(progress.getSourceUidValidity())
                 .setLastSourceUid(progress.getLastSourceUid())
                 .clearSkippedSourceUids()
                 .setRestoredSourceName(replacement.getRestoredSourceName());
+        if (!replacement.getGuid().isEmpty()) {
+            folder.setGuid(replacement.getGuid()).setGuidUidValidity(replacement.getGuidUidValidity());
+        }
     }
 
     static void recordDeletion(KeyedState state, FolderStateOrBuilder folder, String folderName) {

@@ -56,7 +56,7 @@ final class ImportTargets {
     Optional<FolderEntry> followSourceRename(ImportProgress source, String guid) throws IOException {
         for (Map.Entry<FolderEntry, ImportProgress> entry : progressByFolder.entrySet()) {
             FolderEntry folder = entry.getKey();
-            if (!containsGuid(entry.getValue().getSourceId(), guid)
+            if (!containsGuid(entry.getValue(), guid)
                     || !hasSameOrigin(entry.getValue(), source)
                     || hasGuid(getSourceName(entry), guid)) {
                 continue;
@@ -82,16 +82,16 @@ final class ImportTargets {
     Optional<MaildirFolder> findRenamedSource(String name, String guid) {
         return progressByFolder.entrySet().stream()
                 .filter(entry -> entry.getKey().getName().equals(name))
-                .map(entry -> entry.getValue().getSourceId())
-                .filter(sourceId -> !sourceId.isEmpty() && !containsGuid(sourceId, guid))
-                .flatMap(sourceId -> sourcesByName.values().stream()
+                .map(Map.Entry::getValue)
+                .filter(progress -> !progress.getSourceId().isEmpty() && !containsGuid(progress, guid))
+                .flatMap(progress -> sourcesByName.values().stream()
                         .filter(source ->
-                                containsGuid(sourceId, guidsBySource.computeIfAbsent(source, ImportTargets::readGuid))))
+                                containsGuid(progress, guidsBySource.computeIfAbsent(source, ImportTargets::readGuid))))
                 .findFirst();
     }
 
-    private static boolean containsGuid(String sourceId, String guid) {
-        return !guid.isEmpty() && sourceId.endsWith(guid);
+    private static boolean containsGuid(ImportProgress progress, String guid) {
+        return !guid.isEmpty() && (progress.getSourceId().equals(guid) || progress.getSourceGuid().equals(guid));
     }
 
     private static String readGuid(MaildirFolder source) {
@@ -149,16 +149,9 @@ final class ImportTargets {
         return name.isEmpty() ? entry.getKey().getName() : name;
     }
 
-    static boolean hasSameOrigin(ImportProgress progress, ImportProgress source) {
-        return progress.getSourceUidValidity() == source.getSourceUidValidity()
-                && (progress.getSourceId().isEmpty() || getOriginId(progress).equals(getOriginId(source)));
-    }
-
-    /**
-     * In an export, the mailbox's id precedes the folder's GUID, which earlier releases omit and a restore can change.
-     */
-    private static String getOriginId(ImportProgress progress) {
-        String sourceId = progress.getSourceId();
-        return sourceId.substring(0, Math.min(sourceId.length(), UidList.GUID_LENGTH));
+    /** Only the GUID of an export proves that the UIDs under another UIDVALIDITY are the same. */
+    private static boolean hasSameOrigin(ImportProgress progress, ImportProgress source) {
+        return (progress.getSourceUidValidity() == source.getSourceUidValidity() || containsGuid(progress, source.getSourceGuid()))
+                && (progress.getSourceId().isEmpty() || progress.getSourceId().equals(source.getSourceId()));
     }
 }

@@ -1,5 +1,6 @@
 package io.stageflow.mail.maildir;
 
+import io.stageflow.mail.mailbox.FolderGuid;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.GraphRuntime;
@@ -205,11 +206,9 @@ public final class MaildirExporter {
             if (deletesObsoleteFiles) {
                 files.deleteObsoleteFiles();
             }
-            // A restore assigns the folder ids anew, so the GUID includes it.
             files.writeUidList(
                     state.getState().getLastUid() - state.getState().getUidBase(),
-                    UidList.computeGuid(entry.getFolderId() + " " + client.mailbox() + " "
-                            + state.getState().getRestoredSourceName()),
+                    FolderGuid.computeGuid(client.mailbox(), entry.getFolderId(), state.getUidValidity(), state.getState()),
                     tree,
                     warnings::add);
             if (files.hasOmittedKeywords() && files.removeUnusedKeywords()) {

@@ -1,5 +1,6 @@
 package io.stageflow.mail.maildir;
 
+import io.stageflow.mail.mailbox.FolderGuid;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.Upload;
@@ -192,12 +193,14 @@ public final class MaildirImporter {
         ImportProgress source = ImportProgress.newBuilder()
                 .setSourceName(name)
                 .setSourceUidValidity(uidList.getUidValidity())
-                .setSourceId(exportedMailbox.isEmpty() ? guid : UidList.computeGuid(exportedMailbox) + guid)
+                .setSourceId(exportedMailbox.isEmpty() ? guid : FolderGuid.hashText(exportedMailbox))
+                .setSourceGuid(exportedMailbox.isEmpty() ? "" : guid)
                 .build();
         MailboxCommand.Import.Builder action = MailboxCommand.Import.newBuilder()
                 .setSourceName(name)
                 .setSourceUidValidity(source.getSourceUidValidity())
                 .setSourceId(source.getSourceId())
+                .setSourceGuid(source.getSourceGuid())
                 .setRenewsUidValidity(!keepsUidValidity);
         Optional<FolderEntry> earlierTarget = targets.findFolder(source);
         Optional<ImportProgress> deletedImport =
@@ -238,9 +241,6 @@ public final class MaildirImporter {
             throw new IOException(
                     "the import cannot resume, because folder=%s was imported from another Maildir, or this one had no dovecot-uidlist and has changed. Move its files to a folder with a new name to import them all."
                             .formatted(name));
-        }
-        if (!state.getSourceId().isEmpty() && ImportTargets.hasSameOrigin(ImportRecords.getProgress(state), source)) {
-            action.setSourceId(state.getSourceId());
         }
         if (options.uidValidity() != ImportOptions.UidValidity.NEW
                 && state.getSourceUidValidity() >= target.getUidValidity()) {

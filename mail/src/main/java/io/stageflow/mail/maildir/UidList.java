@@ -15,7 +15,6 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.apache.commons.codec.digest.DigestUtils;
 
 /**
  * The UIDs of a folder, from {@code dovecot-uidlist} (version 3). An import resumes by UID, so under one UIDVALIDITY a
@@ -24,7 +23,6 @@ import org.apache.commons.codec.digest.DigestUtils;
 final class UidList {
     record Entry(long uid, String baseName) {}
 
-    static final int GUID_LENGTH = 32;
     static final String FILE_NAME = "dovecot-uidlist";
     private static final long MAX_UID = 0xffffffffL;
     private static final int MAX_UNLISTED_FILE_COUNT = 200_000;
@@ -66,10 +64,6 @@ final class UidList {
     /** Returns Dovecot's unique id of the folder, or an empty string. */
     String getGuid() {
         return guid;
-    }
-
-    static String computeGuid(String seed) {
-        return DigestUtils.sha256Hex(seed).substring(0, GUID_LENGTH);
     }
 
     /** It may exceed the UID of the last entry. */
