@@ -268,6 +268,7 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
                         .setSourceId(batch.getSnapshotId())
                         .setSourceName(batch.getSourceName())
                         .setIsRestore(true)
+                        .setReservedSourceUid(folder.getLastUid())
                         .setRenewsUidValidity(!batch.getKeepsUidValidity())
                         .setPreviousSourceUid(target.getState().getLastSourceUid()));
     }

@@ -114,13 +114,13 @@ final class FolderWriter extends FolderReader {
 
     /** Adds a message without a UID, and returns the UID. */
     long addMessage(StoredMessage message) {
-        skipReplayGap();
+        prepareLocalUid();
         return putAtNextUid(message);
     }
 
     /** Adds a message that has a {@link MailboxLayout#DELIVERY} entry. */
     void countDelivery(StoredMessage message) {
-        skipReplayGap();
+        prepareLocalUid();
         updateTotals(message, 1);
         assignUid(message, uid -> messageTable.addDelivery(state, uid, message.getSequence()));
     }
@@ -137,6 +137,14 @@ final class FolderWriter extends FolderReader {
             saveLastBlocks();
         }
         return uid;
+    }
+
+    /** Precedes a message that is not imported. Under the source's UIDVALIDITY, it must not get a reserved UID. */
+    private void prepareLocalUid() {
+        skipReplayGap();
+        if (folder.getLastSourceUid() < folder.getReservedSourceUid()) {
+            replaceSourceUidValidity();
+        }
     }
 
     private void skipReplayGap() {
@@ -192,8 +200,10 @@ final class FolderWriter extends FolderReader {
     /**
      * Adds the messages that earlier batches did not. An unused folder takes over the source's UIDVALIDITY, and gives
      * it up if another message has taken a UID that the source has used.
+     *
+     * @param startReplayCount the partition's replay count when this run of the import began
      */
-    void importMessages(MailboxCommand.Import batch, MailboxReply.Builder reply) {
+    void importMessages(MailboxCommand.Import batch, long startReplayCount, MailboxReply.Builder reply) {
         long sourceValidity = batch.getSourceUidValidity();
         boolean hasImportRecords = ImportRecords.isInEffect(state);
         if (!hasImportRecords && hasOtherSourceUidValidity(batch)) {
@@ -202,15 +212,17 @@ final class FolderWriter extends FolderReader {
         batch.getMessagesList()
                 .forEach(append -> defineKeywords(append.getFlags().getKeywordsList()));
         selectImportedUidValidity(batch);
+        if (hasImportRecords && batch.getReservedSourceUid() != 0) {
+            reserveSourceUids(batch, startReplayCount);
+        } else if (folder.getLastUid() == 0) {
+            folder.setReplayCount(state.getReplayCount());
+        }
         if (hasImportRecords) {
             ImportRecords.recordSourceName(folder, batch);
         }
         folder.setSourceUidValidity(sourceValidity);
         if (folder.getSourceId().isEmpty()) {
             folder.setSourceId(batch.getSourceId());
-        }
-        if (folder.getLastUid() == 0) {
-            folder.setReplayCount(state.getReplayCount());
         }
         // The source has assigned the UIDs that continue its numbering, so only other messages need a replay's gap.
         if (isVersion1 || folder.getLastUid() > folder.getLastSourceUid()) {
@@ -243,6 +255,22 @@ final class FolderWriter extends FolderReader {
         if (batch.getLastSourceUid() > folder.getLastSourceUid()) {
             advanceSourceUid(batch.getLastSourceUid());
             skipUids(batch.getLastSourceUid());
+        }
+    }
+
+    /** An import can omit a replay's gap only for UIDs that it had reserved before that replay. */
+    private void reserveSourceUids(MailboxCommand.Import batch, long startReplayCount) {
+        boolean hasSourceUidValidity = getUidValidity() == batch.getSourceUidValidity();
+        if (hasSourceUidValidity && folder.getLastUid() == 0 && folder.getSourceUidValidity() == 0) {
+            folder.setReplayCount(Math.min(startReplayCount, state.getReplayCount()))
+                    .setReservedSourceUid(batch.getReservedSourceUid());
+        }
+        long lastSafeUid = Math.max(folder.getLastSourceUid(), hasSourceUidValidity ? folder.getReservedSourceUid() : 0);
+        if (batch.getMessagesList().stream().anyMatch(append -> append.getMessage().getUid() > lastSafeUid)) {
+            skipReplayGap();
+        }
+        if (countNewReplays() == 0) {
+            folder.setReservedSourceUid(Math.max(folder.getReservedSourceUid(), batch.getReservedSourceUid()));
         }
     }
 

@@ -81,6 +81,7 @@ public final class ImportRecords {
                 .setSourceUidValidity(progress.getSourceUidValidity())
                 .setLastSourceUid(progress.getLastSourceUid())
                 .clearSkippedSourceUids()
+                .clearReservedSourceUid()
                 .setRestoredSourceName(replacement.getRestoredSourceName());
         if (!replacement.getGuid().isEmpty()) {
             folder.setGuid(replacement.getGuid()).setGuidUidValidity(replacement.getGuidUidValidity());

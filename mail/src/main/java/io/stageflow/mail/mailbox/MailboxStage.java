@@ -249,7 +249,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                     && command.getImportMessages().getPreviousSourceUid() > writer.folder.getLastSourceUid()) {
                 throw new MailboxException(MailboxReply.Status.PREVIOUS_MESSAGE_MISSING);
             } else {
-                writer.importMessages(command.getImportMessages(), reply);
+                writer.importMessages(command.getImportMessages(), command.getReplayCount(), reply);
             }
             reply.setNewUidValidity(writer.getUidValidity());
             writer.saveFolder();

@@ -33,9 +33,9 @@ record MessageCopies(KeyedState state) {
                                 target.defineKeywords(Keywords.listKeywords(source.folder, message.getKeywordMask())))
                         .build())
                 .toList();
-        reply.setNewUidValidity(target.getUidValidity()).setNewUidBase(target.folder.getUidBase());
         messages.forEach(message -> reply.addUids(message.getUid()));
         copies.forEach(copy -> reply.addNewUids(target.addMessage(copy)));
+        reply.setNewUidValidity(target.getUidValidity()).setNewUidBase(target.folder.getUidBase());
         if (isCopyBatch) {
             new PendingCopies(target.folder).recordBatch(command.getCopyBatch(), reply.getNewUidsList());
         }

@@ -201,6 +201,7 @@ public final class MaildirImporter {
                 .setSourceUidValidity(source.getSourceUidValidity())
                 .setSourceId(source.getSourceId())
                 .setSourceGuid(source.getSourceGuid())
+                .setReservedSourceUid(uidList.getLastUid())
                 .setRenewsUidValidity(!keepsUidValidity);
         Optional<FolderEntry> earlierTarget = targets.findFolder(source);
         Optional<ImportProgress> deletedImport =

@@ -1,5 +1,8 @@
 package io.stageflow.mail.imap;
 
+import io.stageflow.mail.proto.MailboxImage;
+import io.stageflow.mail.proto.FolderImage;
+import io.stageflow.mail.proto.FolderSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +18,6 @@ import io.stageflow.mail.maildir.MaildirExporter;
 import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.maildir.TransferProgress;
 import io.stageflow.mail.proto.RestoreBatch;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -185,7 +187,6 @@ class RepeatedTransferTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "VB6", message = "folders after the rename of a restored one")
     void importFollowsTheRenameOfARestoredFolder() throws Exception {
         restoreEmptyFolder("Work");
         try (ImapFixture other = new ImapFixture(directory.resolve("other"))) {
@@ -202,7 +203,6 @@ class RepeatedTransferTest {
 
     /** The previous release resumes only if the stored id equals the exported mailbox's id, which has 32 characters. */
     @Test
-    @ExpectedFailure(issue = "VB7", message = "source id at stage version 2")
     void importDuringAnUpgradeStoresTheSourceIdOfThePreviousRelease() throws Exception {
         fixture.deliverMessage("\na");
         try (ImapFixture other = new ImapFixture(directory.resolve("other"))) {
@@ -216,6 +216,111 @@ class RepeatedTransferTest {
                     .as("source id at stage version 2")
                     .hasSize(32);
         }
+    }
+
+    @Test
+    void importFollowsARenameThatPrecedesARestore() throws Exception {
+        for (String command : List.of("CREATE Deleted", "CREATE Work", "DELETE Deleted")) {
+            runCommand(command);
+        }
+        try (ImapFixture other = new ImapFixture(directory.resolve("other"))) {
+            mirrorMailbox(other);
+            runCommand("RENAME Work Work2026");
+            runCommand("CREATE Work");
+            MailboxImage snapshot =
+                    new MailboxInventory(null, fixture.requests, null, null, null).summarizeMailbox(ImapFixture.USER);
+            fixture.close();
+            fixture = new ImapFixture(directory.resolve("restored"));
+            for (FolderImage folder : snapshot.getFoldersList()) {
+                restoreEmptyFolder(folder.getSummary());
+            }
+            runCommand("APPEND Work {1+}\na");
+
+            assertThat(mirrorMailbox(other).messageCount()).isOne();
+            assertThat(other.selectInbox().runCommand("STATUS Work (MESSAGES)")).contains("(MESSAGES 1)");
+            assertThat(other.selectInbox().runCommand("STATUS Work2026 (MESSAGES)")).contains("(MESSAGES 0)");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void importFollowsARenameThatChangesTheUidValidity(boolean keepsUidValidity) throws Exception {
+        ImportOptions options = new ImportOptions(
+                keepsUidValidity ? ImportOptions.UidValidity.KEEP : ImportOptions.UidValidity.AUTO, false);
+        for (String command : List.of("CREATE Work", "APPEND Work {1+}\na", "CREATE Projects", "DELETE Projects")) {
+            runCommand(command);
+        }
+        try (ImapFixture other = new ImapFixture(directory.resolve("other"))) {
+            exportMailbox(() -> true);
+            new MaildirImporter(other.runtime, ImapFixture.USER, options, () -> true)
+                    .importMailbox(directory.resolve("export"));
+            runCommand("RENAME Work Projects");
+            runCommand("APPEND Projects {1+}\nb");
+
+            assertThat(mirrorMailbox(other).messageCount()).isOne();
+            assertThat(other.selectInbox().runCommand("LIST \"\" *")).doesNotContain("Work");
+            assertThat(Long.compare(
+                            UidValidityTest.readUidValidity(other.selectInbox(), "Projects"),
+                            UidValidityTest.readUidValidity(fixture.selectInbox(), "Projects")))
+                    .isEqualTo(keepsUidValidity ? 0 : 1);
+        }
+    }
+
+    @Test
+    void importAfterAnUpgradeRecordsTheGuid() throws Exception {
+        runCommand("CREATE Work");
+        runCommand("APPEND Work {1+}\na");
+        try (ImapFixture other = new ImapFixture(directory.resolve("other"))) {
+            other.runtime.getKeyedClient().setStageVersion(2);
+            mirrorMailbox(other);
+            other.runtime.getKeyedClient().setStageVersion(3);
+            mirrorMailbox(other);
+            runCommand("RENAME Work Projects");
+
+            assertThat(mirrorMailbox(other).messageCount()).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void otherMessageTakesNoUidOfAnUnfinishedImport(boolean isDelivery) throws Exception {
+        interruptImport();
+        if (isDelivery) {
+            fixture.deliverMessage("\na");
+        } else {
+            ImapFixture.Client client = fixture.selectInbox();
+            client.runCommand("APPEND Junk {1+}\na");
+            client.runCommand("SELECT Junk");
+            client.sendLine("copy COPY 1 INBOX");
+            assertThat(client.readUntil("copy OK")).contains("COPYUID " + readInboxValidity() + " ");
+        }
+
+        assertThat(readInboxValidity()).isGreaterThan(7);
+    }
+
+    @Test
+    void unfinishedImportKeepsItsUidsAcrossAReplay() throws Exception {
+        interruptImport();
+        fixture.runtime.getKeyedClient().setReplayCount(1);
+        importMaildir();
+        fixture.deliverMessage("\na");
+
+        assertThat(readInboxValidity()).isEqualTo(7);
+        assertThat(runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH 1 2 1048579\n");
+    }
+
+    /** A lost delivery may have had the UID that follows the first run. */
+    @Test
+    void laterImportReusesNoUidAfterAReplay() throws Exception {
+        importMaildir();
+        fixture.runtime.getKeyedClient().setReplayCount(1);
+        importMaildir();
+        assertThat(readInboxValidity()).isEqualTo(7);
+        writeFolder("", "V7", 3);
+
+        assertThat(importMaildir().warnings()).singleElement().asString().contains("could not keep UIDVALIDITY");
+        assertThat(readInboxValidity()).isGreaterThan(7);
+        assertMessageCount("INBOX", 3);
     }
 
     @Test
@@ -338,18 +443,29 @@ class RepeatedTransferTest {
         assertThat(overlappingCalls).containsOnly(new TransferProgress(0, false, List.of(), List.of()));
     }
 
+    /** Imports only the first message of INBOX. */
+    private void interruptImport() throws IOException {
+        Files.delete(maildir.resolve("cur/m2"));
+        assertThatThrownBy(this::importMaildir).hasMessageContaining("uid=2 is missing");
+        writeFolder("", "V7", 2);
+    }
+
+    private long readInboxValidity() throws IOException {
+        return UidValidityTest.readUidValidity(fixture.selectInbox(), "INBOX");
+    }
+
     private void restoreEmptyFolder(String name) throws Exception {
+        restoreEmptyFolder(FolderSummary.newBuilder().setName(name).setUidValidity(7).setLastUid(2).build());
+    }
+
+    private void restoreEmptyFolder(FolderSummary summary) throws Exception {
         RestoreBatch.Builder batch = RestoreBatch.newBuilder()
                 .setSnapshotId("snapshot")
-                .setSourceName("snapshot/" + name)
+                .setSourceName("snapshot/" + summary.getName())
                 .setMailbox(ImapFixture.USER)
                 .setKeepsUidValidity(true)
                 .setLastUsedUid(10);
-        batch.getFolderBuilder()
-                .getSummaryBuilder()
-                .setName(name)
-                .setUidValidity(7)
-                .setLastUid(2);
+        batch.getFolderBuilder().setSummary(summary);
         ByteArrayOutputStream request = new ByteArrayOutputStream();
         batch.build().writeDelimitedTo(request);
         new RestoreTarget(
