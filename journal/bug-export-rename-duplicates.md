@@ -18,5 +18,19 @@ An independent tester restored the source between two exports. The restore assig
 the import renamed the wrong target and expunged from it. A restored folder's GUID now includes its snapshot and name
 (`importTakesNoRestoredFolderForAnotherWithItsFormerId`).
 
-**Open (VB6).** A rename across a restore, or of a restored folder, is not followed: the GUID or the UIDVALIDITY differs. Following it would need
-the GUID in the backup, and proof that the UIDs under the new UIDVALIDITY are the same.
+## A rename across a restore, or with a new UIDVALIDITY (VB6)
+
+**Found by** the same tester. After a restore of the source, a renamed folder was imported twice, and a new folder with its former name was refused.
+
+**Cause.** The restore changed the GUID, and the rename of a restored folder changes the UIDVALIDITY. The import required both to be equal. No restore
+is needed for the second half: a rename to the name of a younger, deleted folder changes the UIDVALIDITY too.
+
+**Fix.** `FolderGuid` identifies a folder's assignment of UIDs. A rename preserves it, a snapshot records it, and every other change of the UIDVALIDITY
+replaces it. An equal GUID of an export therefore proves equal UIDs, and the import continues under the new value.
+
+**Rejected on paper.** Letting the importer substitute the recorded UIDVALIDITY. The record would then pair the new name with the old value, which
+another folder has after a restore to before the rename.
+
+**Tests.** `importFollowsTheRenameOfARestoredFolder`, `importFollowsARenameThatPrecedesARestore`, `importFollowsARenameThatChangesTheUidValidity`.
+
+**Cost.** About 40 bytes per folder in a snapshot, and in the state of a restored folder. A snapshot of 09183ccf has no GUIDs, so its folders are found by name.

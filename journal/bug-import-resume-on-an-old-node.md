@@ -1,11 +1,15 @@
-# An old node cannot resume an upgraded node's import of an export (VB7, open)
+# An old node could not resume an upgraded node's import of an export (VB7)
 
-Found by an independent tester of the fix of CN5. During a rolling upgrade, the repeated import exits 1 with "imported from another
-Maildir". Nothing is lost, but the advice in that message would duplicate the mail.
+**Found by** an independent tester of the fix of CN5. During a rolling upgrade, the repeated import exited 1 with "imported from another
+Maildir". Nothing was lost, but the advice in that message would have duplicated the mail.
 
-**Cause.** The source id now ends with the folder's GUID, and the previous release compares the whole id.
+**Cause.** The source id ended with the folder's GUID, and the previous release compares the whole id.
 
-**Not fixed.** Omitting the GUID at stage version 2 was rejected on paper. The id is stored once, so such an import would never
-follow a renamed folder and would silently import it twice. A fix must also add the GUID after the upgrade; that was not tried.
+**Fix.** The id is that of the previous release again. The GUID has a field of its own, which every import at stage version 3 records.
+Folders that the previous release imported thus gain a GUID too.
 
-**Test.** `RepeatedTransferTest.importDuringAnUpgradeStoresTheSourceIdOfThePreviousRelease` is an expected failure.
+**Rejected on paper.** Extending the stored id after the upgrade. A replay lacks that command, and would take the later messages for another source's.
+
+**Tests.** `RepeatedTransferTest.importDuringAnUpgradeStoresTheSourceIdOfThePreviousRelease` and `importAfterAnUpgradeRecordsTheGuid`.
+
+**Cost.** Until one import has run at stage version 3, a renamed folder counts as a new one, as in the previous release. Version 2 has no field for the GUID.

@@ -22,8 +22,8 @@ One highest value per mailbox would run ahead of the clock when a client creates
 value at most renames, which makes clients download the folder again. Values are therefore retired per name, in at most
 2^20 entries.
 
-A loss generation is a time in minutes and is still added, so a double loss puts values about a year ahead of the clock. A
-cluster that is rebuilt within that year has lower values.
+The loss generation, a time in minutes, was added at first. That put values about a year ahead of the clock, and
+[was replaced](bug-uid-validity-after-loss.md).
 
 ## Folder names
 
@@ -54,4 +54,4 @@ message takes it.
 
 One case is less protected than before: a second, unnoticed loss that drops a delivery or COPY into a half-imported folder.
 Closing it would need the import to announce its last UID, and any other message to change the UIDVALIDITY at once. A second pass of
-an incremental import would then still lose its UIDs after any replay, so that was not built.
+an incremental import would then still lose its UIDs after any replay, so that was [built only later](bug-import-reuses-lost-uid.md).

@@ -35,6 +35,22 @@ public interface KeyedView extends KeyValueReader {
     }
 
     /**
+     * Returns a number that increases whenever the loss generation does. It equals that generation until a loss has a
+     * {@linkplain #getLossEpochSeconds time}, and increases by one with each such loss.
+     */
+    default long getLossNumber() {
+        return getLossGeneration();
+    }
+
+    /**
+     * Returns when the loss generation last increased, or 0 if it has not since all nodes were upgraded from release
+     * 09183ccf. Each loss has a greater value than the previous one, even if a clock is wrong.
+     */
+    default long getLossEpochSeconds() {
+        return 0;
+    }
+
+    /**
      * Returns how often the key's partition could not rule out the loss of its latest operations. Usually nothing was
      * lost, and the loss generation stays. A stage that assigns ascending identifiers skips some when this count
      * increases, so that it reuses none in either case.

@@ -46,6 +46,8 @@ public final class InMemoryPartition<T> implements KeyedClient {
     private final List<Release> releases = new ArrayList<>();
     private volatile boolean isAvailable = true;
     private volatile long lossGeneration;
+    private volatile long lossNumber;
+    private volatile long lossEpochSeconds;
     private volatile long replayCount;
     private volatile int stageVersion;
     private int failedCallCount;
@@ -72,6 +74,15 @@ public final class InMemoryPartition<T> implements KeyedClient {
         synchronized (runtime) {
             this.lossGeneration = lossGeneration;
             List.copyOf(states.values()).forEach(KeyEntries::notifyWatchers);
+        }
+    }
+
+    /** Advances the loss generation, number and time as a loss at {@code epochSeconds} does. The entries are kept. */
+    public void recordLoss(long epochSeconds) {
+        synchronized (runtime) {
+            lossNumber = (lossNumber != 0 ? lossNumber : lossGeneration) + 1;
+            lossEpochSeconds = Math.max(lossEpochSeconds + 1, epochSeconds);
+            setLossGeneration(Math.max(lossGeneration + 1, epochSeconds / 60));
         }
     }
 
@@ -186,6 +197,16 @@ public final class InMemoryPartition<T> implements KeyedClient {
         @Override
         public long getReplayCount() {
             return replayCount;
+        }
+
+        @Override
+        public long getLossNumber() {
+            return lossNumber != 0 ? lossNumber : lossGeneration;
+        }
+
+        @Override
+        public long getLossEpochSeconds() {
+            return lossEpochSeconds;
         }
 
         @Override

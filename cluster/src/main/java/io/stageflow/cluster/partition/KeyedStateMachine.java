@@ -169,7 +169,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
             case DELIVERIES -> applyBatches(range, state, operation);
             case COMMAND -> applyCommand(range, state, operation);
             case COMPLETED_RELEASES -> removeReleases(state, operation.getCompletedReleases());
-            case REPLAY_END -> endReplay(state, operation.getReplayEnd());
+            case REPLAY_END -> endReplay(state, operation.getReplayEnd(), operation.getFormatVersion());
             case INITIAL_VERSION -> {
                 versions.recordVersion(groupId, state, operation.getInitialVersion(), /* isInitial= */ true);
                 yield NO_RESULT;
@@ -309,13 +309,18 @@ public final class KeyedStateMachine implements GroupStateMachine {
                 .getDeltasList());
     }
 
-    private static byte[] endReplay(KeyValueTransaction state, ReplayEnd end) {
+    private static byte[] endReplay(KeyValueTransaction state, ReplayEnd end, int formatVersion) {
         if (end.getReplayId() == getReplayId(state)) {
             state.delete(PartitionLayout.REPLAY_ID_KEY);
             long generation = Math.max(end.getReplayId(), end.getMinLossGeneration());
             writeNumber(state, PartitionLayout.OUTPUT_GENERATION_KEY, generation);
             if (!end.getRequiresConfirmedLoss() || readNumber(state, PartitionLayout.CONFIRMED_LOSS_KEY) != 0) {
                 state.delete(PartitionLayout.CONFIRMED_LOSS_KEY);
+                long previousSeconds = readNumber(state, PartitionLayout.LOSS_TIME_KEY);
+                if (previousSeconds != 0 || formatVersion >= FormatVersions.FORMAT_2) {
+                    writeNumber(state, PartitionLayout.LOSS_TIME_KEY, Math.max(previousSeconds + 1, end.getEpochSeconds()));
+                    writeNumber(state, PartitionLayout.LOSS_NUMBER_KEY, PartitionLayout.readLossNumber(state) + 1);
+                }
                 writeNumber(state, PartitionLayout.LOSS_GENERATION_KEY, generation);
             }
         }

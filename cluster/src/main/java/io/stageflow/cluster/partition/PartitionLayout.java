@@ -33,6 +33,8 @@ public final class PartitionLayout {
     static final byte[] FAILED_ITEM_COUNT_KEY = {17};
     static final byte[] SPLIT_KEY = {18};
     static final byte[] PARTIAL_VALUE_KEY = {19};
+    static final byte[] LOSS_TIME_KEY = {28};
+    static final byte[] LOSS_NUMBER_KEY = {29};
     static final byte[] RESTORE_TIME_KEY = {30};
 
     static final byte OUTPUT_TABLE = 2;
@@ -169,6 +171,11 @@ public final class PartitionLayout {
     static long readOutputGeneration(KeyValueReader state) {
         long generation = readNumber(state, OUTPUT_GENERATION_KEY);
         return generation != 0 ? generation : readNumber(state, LOSS_GENERATION_KEY);
+    }
+
+    static long readLossNumber(KeyValueReader state) {
+        long number = readNumber(state, LOSS_NUMBER_KEY);
+        return number != 0 ? number : readNumber(state, LOSS_GENERATION_KEY);
     }
 
     static SplitState readSplitState(KeyValueReader state) {

@@ -199,7 +199,7 @@ public final class PartitionReplay {
                             .thenCompose(_ -> replicateOperation(PartitionOperation.newBuilder()
                                     .setReplayEnd(ReplayEnd.newBuilder()
                                             .setReplayId(replayId)
-                                            .setRequiresConfirmedLoss(true)
+                                            .setRequiresConfirmedLoss(true).setEpochSeconds(environment.getEventLoop().getEpochMillis() / 1000)
                                             .setMinLossGeneration(Math.clamp(
                                                     Duration.ofMillis(environment
                                                                     .getEventLoop()
@@ -211,8 +211,16 @@ public final class PartitionReplay {
                     _ -> {
                         lastFailure = "";
                         LOGGER.info("Replayed the message log into partitionId={}", partitionId);
+                        reportConfirmedLoss();
                     },
                     failure -> lastFailure = ": " + failure.getMessage());
+        }
+
+        private void reportConfirmedLoss() {
+            KeyValueReader state = groups.getLocalState(partitionId);
+            if (state != null && PartitionLayout.readNumber(state, PartitionLayout.LOSS_GENERATION_KEY) >= replayId) {
+                LOGGER.warn("partitionId={} has a new loss generation, and may lack confirmed commands", partitionId);
+            }
         }
 
         /** The streams of one writer keep their order, because a session can span them. */

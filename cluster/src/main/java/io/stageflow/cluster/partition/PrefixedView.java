@@ -34,6 +34,16 @@ class PrefixedView extends PrefixedReader implements KeyedView {
     }
 
     @Override
+    public long getLossNumber() {
+        return PartitionLayout.readLossNumber(partition);
+    }
+
+    @Override
+    public long getLossEpochSeconds() {
+        return PartitionLayout.readNumber(partition, PartitionLayout.LOSS_TIME_KEY);
+    }
+
+    @Override
     public long getLossGeneration() {
         return PartitionLayout.readNumber(partition, PartitionLayout.LOSS_GENERATION_KEY);
     }

@@ -1,7 +1,5 @@
 package io.stageflow.mail.backup;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Iterator;
 import com.google.protobuf.ByteString;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.proto.DetachedMailboxes;
@@ -13,11 +11,13 @@ import io.stageflow.mail.registry.RegistryTransfer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -34,7 +34,8 @@ record RegistryRestore(StoredMailClient client, TransferJobs jobs, SnapshotSet b
 
     /** {@code files} are the registry files of the snapshots, oldest first. */
     void restoreRegistry(List<Path> files, Set<String> confirmedAddresses) throws IOException {
-        long sizeBytes = files.stream().mapToLong(file -> file.toFile().length()).sum();
+        long sizeBytes =
+                files.stream().mapToLong(file -> file.toFile().length()).sum();
         restoreRegistry(files, confirmedAddresses, Math.clamp(sizeBytes / BUCKET_SIZE_BYTES + 1, 1, MAX_BUCKET_COUNT));
     }
 
@@ -48,20 +49,27 @@ record RegistryRestore(StoredMailClient client, TransferJobs jobs, SnapshotSet b
             addDefaultRegisters(defaults, hasFingerprints);
             unbindEntries();
             for (int index = 0; index < bucketCount; index++) {
-                for (List<RegisterImage> page : selectNewestRegisters(registers.readBucket(index), defaults.readBucket(index)).stream()
-                        .gather(Gatherers.windowFixed(MAX_PAGE_LENGTH))
-                        .toList()) {
-                    addResults(restoreRegisters(RegisterImages.newBuilder().addAllRegisters(page), confirmedAddresses), renames, detachedMailboxes);
+                for (List<RegisterImage> page :
+                        selectNewestRegisters(registers.readBucket(index), defaults.readBucket(index)).stream()
+                                .gather(Gatherers.windowFixed(MAX_PAGE_LENGTH))
+                                .toList()) {
+                    addResults(
+                            restoreRegisters(RegisterImages.newBuilder().addAllRegisters(page), confirmedAddresses),
+                            renames,
+                            detachedMailboxes);
                 }
             }
             for (int index = 0; index < bucketCount; index++) {
                 Set<String> newAddresses = Set.copyOf(restoreRenames(
-                        selectNewestRegisters(registers.readBucket(index), defaults.readBucket(index)), renames.readBucket(index)));
+                        selectNewestRegisters(registers.readBucket(index), defaults.readBucket(index)),
+                        renames.readBucket(index)));
                 detachedMailboxes.readBucket(index).stream()
                         .filter(image -> !newAddresses.contains(image.getName()))
                         .forEach(image -> jobs.reportWarning(
-                        "%s has an empty mailbox, because its password hash does not identify the user of the backup. If it is the same person, run: directory attach %<s %s"
-                                .formatted(image.getName(), image.getValue().toStringUtf8())));
+                                "%s has an empty mailbox, because its password hash does not identify the user of the backup. If it is the same person, run: directory attach %<s %s"
+                                        .formatted(
+                                                image.getName(),
+                                                image.getValue().toStringUtf8())));
             }
         }
         client.channel().sendName("/restore/registry-end", backup.computeId(), Boolean.class);
@@ -78,13 +86,19 @@ record RegistryRestore(StoredMailClient client, TransferJobs jobs, SnapshotSet b
     }
 
     /** A detached mailbox is stored as the value of its address. */
-    private static void addResults(DetachedMailboxes results, RegisterBuckets renames, RegisterBuckets detachedMailboxes) throws IOException {
+    private static void addResults(
+            DetachedMailboxes results, RegisterBuckets renames, RegisterBuckets detachedMailboxes) throws IOException {
         for (RegisterImage rename : results.getRenamesList()) {
             renames.addRegister(rename.getNewAddress(), rename);
         }
-        for (Map.Entry<String, String> entry : results.getMailboxesByAddressMap().entrySet()) {
-            detachedMailboxes.addRegister(entry.getKey(), RegisterImage.newBuilder().setName(entry.getKey())
-                    .setValue(ByteString.copyFromUtf8(entry.getValue())).build());
+        for (Map.Entry<String, String> entry :
+                results.getMailboxesByAddressMap().entrySet()) {
+            detachedMailboxes.addRegister(
+                    entry.getKey(),
+                    RegisterImage.newBuilder()
+                            .setName(entry.getKey())
+                            .setValue(ByteString.copyFromUtf8(entry.getValue()))
+                            .build());
         }
     }
 
@@ -103,7 +117,8 @@ record RegistryRestore(StoredMailClient client, TransferJobs jobs, SnapshotSet b
     }
 
     /** A register is saved under its own key and with its mailboxes, at different times. */
-    private static Collection<RegisterImage> selectNewestRegisters(List<RegisterImage> images, List<RegisterImage> defaults) {
+    private static Collection<RegisterImage> selectNewestRegisters(
+            List<RegisterImage> images, List<RegisterImage> defaults) {
         Map<String, RegisterImage> imagesByName = new LinkedHashMap<>();
         images.forEach(image -> imagesByName.merge(image.getName(), image, RegistryTransfer::selectNewerImage));
         defaults.forEach(image -> imagesByName.putIfAbsent(image.getName(), image));

@@ -1,6 +1,5 @@
 package io.stageflow.mail.lifecycle;
 
-import io.stageflow.mail.mailbox.FolderGuid;
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReclaimedException;
@@ -12,6 +11,7 @@ import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.mailbox.FolderGuid;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.ImportRecords;
 import io.stageflow.mail.mailbox.Keywords;
@@ -108,7 +108,8 @@ public record MailboxInventory(
                             .setSizeBytes(reply.getState().getSizeBytes())
                             .setReplayCount(reply.getReplayCount())
                             .setRestoredSourceName(reply.getState().getRestoredSourceName())
-                            .setGuid(FolderGuid.computeGuid(mailbox, folder.getFolderId(), reply.getUidValidity(), reply.getState()))
+                            .setGuid(FolderGuid.computeGuid(
+                                    mailbox, folder.getFolderId(), reply.getUidValidity(), reply.getState()))
                             .setImportProgress(ImportRecords.getProgress(reply.getState()));
                 }
             } catch (MailboxException rejection) {

@@ -230,7 +230,11 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
                         folderId,
                         state,
                         summary.hasImportProgress() ? summary.getImportProgress() : ImportRecords.getProgress(state));
-                replacement.getReplaceProgressBuilder().setRestoredSourceName(state.getSourceName()).setGuid(summary.getGuid()).setGuidUidValidity(summary.getUidValidity());
+                replacement
+                        .getReplaceProgressBuilder()
+                        .setRestoredSourceName(state.getSourceName())
+                        .setGuid(summary.getGuid())
+                        .setGuidUidValidity(summary.getUidValidity());
                 client.executeCommand(replacement);
             }
             return RestoreProgress.newBuilder().setLastRestoredUid(lastUid).build();

@@ -121,7 +121,7 @@ final class CatalogStore {
                 state,
                 FolderCatalog.getDefaultInstance(),
                 header.toBuilder()
-                        .setRetiredUidValidity(deletedId + state.getLossGeneration())
+                        .setRetiredUidValidity(deletedId + state.getLossNumber())
                         .build());
     }
 

@@ -121,7 +121,8 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
             // A restored cluster does not know the values that the former one has retired.
             if (writer.getUidValidity() <= retiredValue
                     || !writer.folder.getRestoredSourceName().isEmpty()) {
-                String guid = FolderGuid.computeGuid(state.getKey(), writer.folderId, writer.getUidValidity(), writer.folder);
+                String guid =
+                        FolderGuid.computeGuid(state.getKey(), writer.folderId, writer.getUidValidity(), writer.folder);
                 writer.assignUidValidity(Math.max(retiredValue, writer.getUidValidity()), 0);
                 if (ImportRecords.isInEffect(state)) {
                     writer.folder.setGuid(guid).setGuidUidValidity(writer.getUidValidity());

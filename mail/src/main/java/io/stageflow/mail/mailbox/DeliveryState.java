@@ -22,6 +22,16 @@ record DeliveryState(KeyedView mailbox, KeyValueTransaction entries, long replay
     }
 
     @Override
+    public long getLossNumber() {
+        return mailbox.getLossNumber();
+    }
+
+    @Override
+    public long getLossEpochSeconds() {
+        return mailbox.getLossEpochSeconds();
+    }
+
+    @Override
     public long getLossGeneration() {
         return mailbox.getLossGeneration();
     }

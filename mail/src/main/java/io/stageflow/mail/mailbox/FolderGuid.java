@@ -18,7 +18,8 @@ public final class FolderGuid {
         }
         // A restore assigns the ids anew, so an id and an adopted UIDVALIDITY may have been another folder's.
         String sourceId = uidValidity == folder.getSourceUidValidity() ? folder.getSourceId() : "";
-        return hashText(folderId + " " + uidValidity + " " + mailbox + " " + sourceId + " " + folder.getRestoredSourceName());
+        return hashText(
+                folderId + " " + uidValidity + " " + mailbox + " " + sourceId + " " + folder.getRestoredSourceName());
     }
 
     /** Returns a hash in the format of Dovecot's GUIDs. */

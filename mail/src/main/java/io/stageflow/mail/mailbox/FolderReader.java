@@ -32,6 +32,8 @@ class FolderReader {
     /** No gap extends beyond this UID, since some clients store UIDs as signed 32-bit integers. */
     static final long MAX_SKIPPED_UID = Integer.MAX_VALUE / 2;
 
+    private static final long MAX_CLOCK_SKEW_SECONDS = 3600;
+
     private static final int MAX_BLOCKS_PER_REPLY = 1024;
 
     final int folderId;
@@ -52,10 +54,30 @@ class FolderReader {
         this.lacksUidValidity = value == null && !isMailboxOfVersion1(reader, folderId);
         this.folder = Codec.decodeTrusted(FolderState::parseFrom, value).toBuilder();
         this.messageTable = new MessageTable(reader, folderId, folder);
+        applyLossTime();
         if (folder.getLastUid() + countNewReplays() * REPLAY_UID_GAP > MAX_SKIPPED_UID) {
             folder.setUidValidityOffset(folder.getUidValidityOffset() + countNewReplays())
                     .setReplayCount(reader.getReplayCount());
         }
+    }
+
+    /**
+     * Raises the UIDVALIDITY to that of a folder created at the last loss. It then exceeds the values of the lost
+     * operations, even if those include another loss, and is not ahead of the clock.
+     */
+    private void applyLossTime() {
+        long lossSeconds = reader.getLossEpochSeconds();
+        if (lossSeconds == folder.getLossEpochSeconds()) {
+            return;
+        }
+        long minValue = lossSeconds + folder.getUidValidityLeadSeconds();
+        long value = Math.max(minValue, folderId + folder.getUidValidityOffset());
+        if (value > minValue + MAX_CLOCK_SKEW_SECONDS) {
+            // Earlier versions recorded no lead, so only the generation makes this value depend on the time.
+            value += reader.getLossGeneration() - reader.getLossNumber();
+            folder.setUidValidityLeadSeconds(value - lossSeconds);
+        }
+        folder.setUidValidityOffset(value - folderId).setLossEpochSeconds(lossSeconds);
     }
 
     /** In such a mailbox, clients may have seen the id of an unused INBOX or Junk as its UIDVALIDITY. */
@@ -74,7 +96,7 @@ class FolderReader {
     }
 
     final long getUidValidity() {
-        return folderId + reader.getLossGeneration() + folder.getUidValidityOffset();
+        return folderId + reader.getLossNumber() + folder.getUidValidityOffset();
     }
 
     final void describeFolder(MailboxReply.Builder reply) {

@@ -68,12 +68,19 @@ final class FolderWriter extends FolderReader {
     void assignUidValidity(long previousValue, long proposedValue) {
         long value = canAdoptUidValidity(previousValue, proposedValue)
                 ? proposedValue
-                : Math.max(previousValue % MAX_UID_VALIDITY + 1, epochSeconds + state.getLossGeneration());
+                : Math.max(previousValue % MAX_UID_VALIDITY + 1, getClockUidValidity());
         setUidValidity(value);
     }
 
     private void setUidValidity(long value) {
         folder.setUidValidityOffset(folder.getUidValidityOffset() + value - getUidValidity());
+        if (CommandConditions.isInEffect(state)) {
+            folder.setUidValidityLeadSeconds(Math.max(0, value - getClockUidValidity()));
+        }
+    }
+
+    private long getClockUidValidity() {
+        return Math.max(epochSeconds, state.getLossEpochSeconds()) + state.getLossNumber();
     }
 
     private static boolean canAdoptUidValidity(long previousValue, long proposedValue) {
@@ -265,8 +272,10 @@ final class FolderWriter extends FolderReader {
             folder.setReplayCount(Math.min(startReplayCount, state.getReplayCount()))
                     .setReservedSourceUid(batch.getReservedSourceUid());
         }
-        long lastSafeUid = Math.max(folder.getLastSourceUid(), hasSourceUidValidity ? folder.getReservedSourceUid() : 0);
-        if (batch.getMessagesList().stream().anyMatch(append -> append.getMessage().getUid() > lastSafeUid)) {
+        long lastSafeUid =
+                Math.max(folder.getLastSourceUid(), hasSourceUidValidity ? folder.getReservedSourceUid() : 0);
+        if (batch.getMessagesList().stream()
+                .anyMatch(append -> append.getMessage().getUid() > lastSafeUid)) {
             skipReplayGap();
         }
         if (countNewReplays() == 0) {
@@ -285,7 +294,8 @@ final class FolderWriter extends FolderReader {
             setUidValidity(sourceValue);
         } else if (hasOtherSourceUidValidity(batch) && previousValue <= sourceValue) {
             // A rename has raised the source's value. Only a folder with the source's UIDs can adopt it.
-            assignUidValidity(previousValue == folder.getSourceUidValidity() ? previousValue : sourceValue, sourceValue);
+            assignUidValidity(
+                    previousValue == folder.getSourceUidValidity() ? previousValue : sourceValue, sourceValue);
         }
     }
 

@@ -52,8 +52,11 @@ public final class ImportRecords {
 
     /** Whether {@code batch} belongs to another source than the folder's progress, or to a restore that has ended. */
     static boolean hasOtherSource(FolderStateOrBuilder folder, MailboxCommand.Import batch) {
-        boolean hasSameGuid = !batch.getSourceGuid().isEmpty() && batch.getSourceGuid().equals(folder.getSourceGuid());
-        return (folder.getSourceUidValidity() != 0 && folder.getSourceUidValidity() != batch.getSourceUidValidity() && !hasSameGuid)
+        boolean hasSameGuid =
+                !batch.getSourceGuid().isEmpty() && batch.getSourceGuid().equals(folder.getSourceGuid());
+        return (folder.getSourceUidValidity() != 0
+                        && folder.getSourceUidValidity() != batch.getSourceUidValidity()
+                        && !hasSameGuid)
                 || (!folder.getSourceId().isEmpty() && !folder.getSourceId().equals(batch.getSourceId()))
                 || (batch.getIsRestore() && !folder.getRestoredSourceName().isEmpty());
     }

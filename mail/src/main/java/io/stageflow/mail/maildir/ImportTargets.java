@@ -91,7 +91,9 @@ final class ImportTargets {
     }
 
     private static boolean containsGuid(ImportProgress progress, String guid) {
-        return !guid.isEmpty() && (progress.getSourceId().equals(guid) || progress.getSourceGuid().equals(guid));
+        return !guid.isEmpty()
+                && (progress.getSourceId().equals(guid)
+                        || progress.getSourceGuid().equals(guid));
     }
 
     private static String readGuid(MaildirFolder source) {
@@ -151,7 +153,8 @@ final class ImportTargets {
 
     /** Only the GUID of an export proves that the UIDs under another UIDVALIDITY are the same. */
     private static boolean hasSameOrigin(ImportProgress progress, ImportProgress source) {
-        return (progress.getSourceUidValidity() == source.getSourceUidValidity() || containsGuid(progress, source.getSourceGuid()))
+        return (progress.getSourceUidValidity() == source.getSourceUidValidity()
+                        || containsGuid(progress, source.getSourceGuid()))
                 && (progress.getSourceId().isEmpty() || progress.getSourceId().equals(source.getSourceId()));
     }
 }

@@ -1,12 +1,12 @@
 package io.stageflow.mail.maildir;
 
-import io.stageflow.mail.mailbox.FolderGuid;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.mailbox.FolderGuid;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
@@ -208,7 +208,8 @@ public final class MaildirExporter {
             }
             files.writeUidList(
                     state.getState().getLastUid() - state.getState().getUidBase(),
-                    FolderGuid.computeGuid(client.mailbox(), entry.getFolderId(), state.getUidValidity(), state.getState()),
+                    FolderGuid.computeGuid(
+                            client.mailbox(), entry.getFolderId(), state.getUidValidity(), state.getState()),
                     tree,
                     warnings::add);
             if (files.hasOmittedKeywords() && files.removeUnusedKeywords()) {

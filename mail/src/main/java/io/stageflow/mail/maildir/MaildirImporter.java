@@ -1,10 +1,10 @@
 package io.stageflow.mail.maildir;
 
-import io.stageflow.mail.mailbox.FolderGuid;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.MailGraph;
+import io.stageflow.mail.mailbox.FolderGuid;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.ImportRecords;
 import io.stageflow.mail.mailbox.ImportSession;

@@ -92,7 +92,8 @@ class RegistryRestoreTest {
                 results.addRenames(image.toBuilder().setNewAddress(newAddress))
                         .putMailboxesByAddress(newAddress, newAddress);
             } else if (image.getUserFingerprint() % 10_000 == 1) {
-                results.addRenames(image.toBuilder().setNewAddress(image.getName().replace("1@", "2@")));
+                results.addRenames(
+                        image.toBuilder().setNewAddress(image.getName().replace("1@", "2@")));
             }
         }
     }

@@ -1,8 +1,5 @@
 package io.stageflow.mail.imap;
 
-import io.stageflow.mail.proto.MailboxImage;
-import io.stageflow.mail.proto.FolderImage;
-import io.stageflow.mail.proto.FolderSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +14,9 @@ import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.MaildirExporter;
 import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.maildir.TransferProgress;
+import io.stageflow.mail.proto.FolderImage;
+import io.stageflow.mail.proto.FolderSummary;
+import io.stageflow.mail.proto.MailboxImage;
 import io.stageflow.mail.proto.RestoreBatch;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -238,7 +238,8 @@ class RepeatedTransferTest {
 
             assertThat(mirrorMailbox(other).messageCount()).isOne();
             assertThat(other.selectInbox().runCommand("STATUS Work (MESSAGES)")).contains("(MESSAGES 1)");
-            assertThat(other.selectInbox().runCommand("STATUS Work2026 (MESSAGES)")).contains("(MESSAGES 0)");
+            assertThat(other.selectInbox().runCommand("STATUS Work2026 (MESSAGES)"))
+                    .contains("(MESSAGES 0)");
         }
     }
 
@@ -455,7 +456,11 @@ class RepeatedTransferTest {
     }
 
     private void restoreEmptyFolder(String name) throws Exception {
-        restoreEmptyFolder(FolderSummary.newBuilder().setName(name).setUidValidity(7).setLastUid(2).build());
+        restoreEmptyFolder(FolderSummary.newBuilder()
+                .setName(name)
+                .setUidValidity(7)
+                .setLastUid(2)
+                .build());
     }
 
     private void restoreEmptyFolder(FolderSummary summary) throws Exception {

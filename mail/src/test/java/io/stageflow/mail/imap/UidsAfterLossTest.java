@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.imap.ImapFixture.Client;
+import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MessageUploads;
 import io.stageflow.mail.proto.MailboxCommand;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -17,6 +17,9 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client that has synchronized with a state that is then lost can tell the new state from it. */
 class UidsAfterLossTest {
@@ -33,7 +36,6 @@ class UidsAfterLossTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "KB41", message = "UIDVALIDITY and UID of the message imported after the replay")
     void importDoesNotReuseTheUidOfALostCopy() throws IOException {
         for (ImapFixture fixture : List.of(lostState, newState)) {
             fixture.deliverMessage("\ncontent");
@@ -51,19 +53,56 @@ class UidsAfterLossTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "KB42", message = "UIDVALIDITY of a cluster that is rebuilt after a double loss")
     void uidValidityDoesNotFallInARebuiltCluster() throws IOException {
-        lostState.selectInbox();
-        // A loss generation is the time of the loss in minutes.
-        lostState
-                .runtime
-                .getKeyedClient()
-                .setLossGeneration(TimeUnit.SECONDS.toMinutes(Instant.now().getEpochSecond()));
+        lostState.deliverMessage("\ncontent");
+        lostState.runtime.getKeyedClient().recordLoss(Instant.now().getEpochSecond() - 1);
         long earlierValidity = readUidValidity(lostState.selectInbox(), "INBOX");
 
         assertThat(readUidValidity(newState.selectInbox(), "INBOX"))
                 .as("UIDVALIDITY of a cluster that is rebuilt after a double loss")
                 .isGreaterThanOrEqualTo(earlierValidity);
+    }
+
+    /** Both fixtures are restores of one copy, whose folder may be ahead of the clock. */
+    @ParameterizedTest
+    @CsvSource({"3, 0, 5", "2, 0, 5", "3, 600, 5", "3, 30000000, 5", "2, 30000000, 60"})
+    void repeatedRestoreGetsAGreaterUidValidity(int stageVersion, long leadSeconds, long intervalSeconds)
+            throws IOException {
+        long nowSeconds = Instant.now().getEpochSecond();
+        for (ImapFixture fixture : List.of(lostState, newState)) {
+            fixture.runtime.getKeyedClient().setStageVersion(stageVersion);
+            new MailboxClient(fixture.requests, ImapFixture.USER)
+                    .executeCommand(MailboxCommand.newBuilder()
+                            .setCreateFolder("Work")
+                            .setProposedUidValidity(nowSeconds + leadSeconds));
+            fixture.runtime.getKeyedClient().setStageVersion(3);
+        }
+        long minuteStartSeconds = TimeUnit.MINUTES.toSeconds(nowSeconds / 60 + 2);
+        lostState.runtime.getKeyedClient().recordLoss(minuteStartSeconds);
+        newState.runtime.getKeyedClient().recordLoss(minuteStartSeconds + intervalSeconds);
+
+        assertThat(readUidValidity(lostState.selectInbox(), "Work"))
+                .isGreaterThan(nowSeconds + leadSeconds)
+                .isLessThan(readUidValidity(newState.selectInbox(), "Work"));
+    }
+
+    /** An INBOX that no client has selected has no stored state. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyLossRaisesTheUidValidityDespiteAWrongClock(boolean storesState) throws IOException {
+        lostState.deliverMessage("\ncontent");
+        lostState.runtime.getKeyedClient().setLossGeneration(29_000_000);
+        MailboxClient client = new MailboxClient(lostState.requests, ImapFixture.USER);
+        for (long skewSeconds : new long[] {-86_400, -90_000, -60, -60, 0, 600, 0}) {
+            if (storesState) {
+                lostState.selectInbox().runCommand("STORE 1 +FLAGS (\\Seen)");
+            }
+            long earlierValidity = client.peekState(1).getUidValidity();
+
+            lostState.runtime.getKeyedClient().recordLoss(Instant.now().getEpochSecond() + skewSeconds);
+
+            assertThat(client.peekState(1).getUidValidity()).isGreaterThan(earlierValidity);
+        }
     }
 
     private static String readSecondMessageId(ImapFixture fixture) throws IOException {
@@ -79,6 +118,7 @@ class UidsAfterLossTest {
         command.getImportMessagesBuilder()
                 .setSourceUidValidity(77)
                 .setPreviousSourceUid(uid - 1)
+                .setReservedSourceUid(2)
                 .addMessagesBuilder()
                 .getMessageBuilder()
                 .setUid(uid);

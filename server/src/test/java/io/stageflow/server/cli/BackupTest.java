@@ -1,5 +1,6 @@
 package io.stageflow.server.cli;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
@@ -196,7 +197,7 @@ class BackupTest {
         assertThat(readStatus(cluster, "eve", "UIDVALIDITY")).isEqualTo(uidValidity);
         cluster.runCommand("cluster declare-restore").assertResult(0, "12 partitions");
         cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
-        assertThat(readStatus(cluster, "eve", "UIDVALIDITY")).isGreaterThan(uidValidity);
+        assertThat(readStatus(cluster, "eve", "UIDVALIDITY")).isGreaterThan(uidValidity).isLessThanOrEqualTo(Instant.now().getEpochSecond() + 1);
     }
 
     private static void copyDataDirectories(Path source, Path target) throws Exception {
