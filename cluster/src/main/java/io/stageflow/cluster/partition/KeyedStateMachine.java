@@ -318,7 +318,8 @@ public final class KeyedStateMachine implements GroupStateMachine {
                 state.delete(PartitionLayout.CONFIRMED_LOSS_KEY);
                 long previousSeconds = readNumber(state, PartitionLayout.LOSS_TIME_KEY);
                 if (previousSeconds != 0 || formatVersion >= FormatVersions.FORMAT_2) {
-                    writeNumber(state, PartitionLayout.LOSS_TIME_KEY, Math.max(previousSeconds + 1, end.getEpochSeconds()));
+                    writeNumber(
+                            state, PartitionLayout.LOSS_TIME_KEY, Math.max(previousSeconds + 1, end.getEpochSeconds()));
                     writeNumber(state, PartitionLayout.LOSS_NUMBER_KEY, PartitionLayout.readLossNumber(state) + 1);
                 }
                 writeNumber(state, PartitionLayout.LOSS_GENERATION_KEY, generation);

@@ -199,7 +199,9 @@ public final class PartitionReplay {
                             .thenCompose(_ -> replicateOperation(PartitionOperation.newBuilder()
                                     .setReplayEnd(ReplayEnd.newBuilder()
                                             .setReplayId(replayId)
-                                            .setRequiresConfirmedLoss(true).setEpochSeconds(environment.getEventLoop().getEpochMillis() / 1000)
+                                            .setRequiresConfirmedLoss(true)
+                                            .setEpochSeconds(
+                                                    environment.getEventLoop().getEpochMillis() / 1000)
                                             .setMinLossGeneration(Math.clamp(
                                                     Duration.ofMillis(environment
                                                                     .getEventLoop()

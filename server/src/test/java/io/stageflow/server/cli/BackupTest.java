@@ -1,6 +1,5 @@
 package io.stageflow.server.cli;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -197,7 +197,9 @@ class BackupTest {
         assertThat(readStatus(cluster, "eve", "UIDVALIDITY")).isEqualTo(uidValidity);
         cluster.runCommand("cluster declare-restore").assertResult(0, "12 partitions");
         cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
-        assertThat(readStatus(cluster, "eve", "UIDVALIDITY")).isGreaterThan(uidValidity).isLessThanOrEqualTo(Instant.now().getEpochSecond() + 1);
+        assertThat(readStatus(cluster, "eve", "UIDVALIDITY"))
+                .isGreaterThan(uidValidity)
+                .isLessThanOrEqualTo(Instant.now().getEpochSecond() + 1);
     }
 
     private static void copyDataDirectories(Path source, Path target) throws Exception {

@@ -35,7 +35,9 @@ class LossReportTest {
     @BeforeEach
     void takeSnapshots() {
         cluster.sendAmounts(1);
-        images = cluster.machines.listMachines().stream().map(SimulatedMachine::snapshotStorage).toList();
+        images = cluster.machines.listMachines().stream()
+                .map(SimulatedMachine::snapshotStorage)
+                .toList();
     }
 
     @Test
@@ -113,7 +115,8 @@ class LossReportTest {
         rollBackDisks(0, 1, 2);
         cluster.machines.startNodes();
         cluster.simulation.advanceTime(Duration.ofSeconds(5));
-        cluster.simulation.awaitResult(cluster.machines.getNode(2).getKeyedClient().declareRestore(cluster.partitionId));
+        cluster.simulation.awaitResult(
+                cluster.machines.getNode(2).getKeyedClient().declareRestore(cluster.partitionId));
         cluster.simulation.advanceTime(Duration.ofSeconds(5));
         return readReport();
     }
@@ -122,7 +125,9 @@ class LossReportTest {
         cluster.machines.startNodes();
         cluster.simulation.advanceTime(Duration.ofSeconds(30));
         assertThat(readReport())
-                .matches(report -> report.balance() == 2 || report.lossNumber() > 0, "the confirmed command or a loss number");
+                .matches(
+                        report -> report.balance() == 2 || report.lossNumber() > 0,
+                        "the confirmed command or a loss number");
     }
 
     private Report readReport() {
