@@ -18,6 +18,7 @@ import io.stageflow.mail.proto.FolderImage;
 import io.stageflow.mail.proto.FolderSummary;
 import io.stageflow.mail.proto.MailboxImage;
 import io.stageflow.mail.proto.RestoreBatch;
+import io.stageflow.mail.registry.AccountRegistry;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -474,7 +475,12 @@ class RepeatedTransferTest {
         ByteArrayOutputStream request = new ByteArrayOutputStream();
         batch.build().writeDelimitedTo(request);
         new RestoreTarget(
-                        new MailboxInventory(null, fixture.requests, null, null, null),
+                        new MailboxInventory(
+                                null,
+                                fixture.requests,
+                                null,
+                                new AccountRegistry(fixture.runtime.getKeyedClient()),
+                                null),
                         fixture.runtime.getSource(MailGraph.IMPORT_STAGE, MailGraph.ENVELOPE),
                         null)
                 .restoreBatch(new ByteArrayInputStream(request.toByteArray()));

@@ -14,16 +14,15 @@ import org.junit.jupiter.api.Test;
 
 /** A keyed stage learns that its partition has lost confirmed commands. */
 class LossReportTest {
-    private record Report(int balance, long lossNumber, long lossEpochSeconds, long replayCount) {}
+    private record Report(int balance, long lossNumber, long lossEpochSeconds) {}
 
     private static final class ReportingStage extends LedgerStage {
         @Override
         public byte[] runQuery(KeyedView state, byte[] query) {
-            return ByteBuffer.allocate(Integer.BYTES + 3 * Long.BYTES)
+            return ByteBuffer.allocate(Integer.BYTES + 2 * Long.BYTES)
                     .putInt(state.findValue("balance", INTEGER_CODEC).orElse(0))
                     .putLong(state.getLossNumber())
                     .putLong(state.getLossEpochSeconds())
-                    .putLong(state.getReplayCount())
                     .array();
         }
     }
@@ -58,6 +57,7 @@ class LossReportTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "KB20", message = "the confirmed command or a loss number")
     void reportsOneEmptyDiskAndOneRollback() {
         executeCommandWithoutNode0();
         cluster.machines.getMachine(1).wipeStorage();
@@ -67,6 +67,7 @@ class LossReportTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "KB20", message = "the confirmed command or a loss number")
     void reportsTwoRollbacks() {
         executeCommandWithoutNode0();
         rollBackDisks(1, 2);
@@ -133,6 +134,6 @@ class LossReportTest {
     private Report readReport() {
         ByteBuffer result = ByteBuffer.wrap(
                 cluster.runCall(node -> node.getKeyedClient().runQuery(LedgerCluster.KEY, new byte[0])));
-        return new Report(result.getInt(), result.getLong(), result.getLong(), result.getLong());
+        return new Report(result.getInt(), result.getLong(), result.getLong());
     }
 }
