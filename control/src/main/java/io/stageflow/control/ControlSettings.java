@@ -93,10 +93,7 @@ public final class ControlSettings {
     /** An overload defers all outputs until the backlog has this age. journal/deferral-pace.md. */
     public static final long FULL_DEFERRAL_NANOS = 60_000_000_000L;
 
-    /**
-     * A longer overload defers a share of them, which adds one cap to the backlog per such period.
-     * journal/deferral-pace.md.
-     */
+    /** A longer overload defers a share of them, such that it reaches the cap at this age. journal/deferral-pace.md. */
     public static final long PACED_DEFERRAL_NANOS = 900_000_000_000L;
 
     // Peer selection.

@@ -11,16 +11,12 @@ import java.util.random.RandomGenerator;
  * Divides the backlog of one partition into deferred outputs, which wait for spare CPU, and due ones, which compete
  * with new requests. Owned by the event loop.
  *
- * <p>A short overload defers all outputs, up to the cap. A longer one spreads the rest of the cap evenly over
- * {@code PACED_DEFERRAL_NANOS}, and defers one more cap in each further such period, so that goodput stays level. The
- * due outputs are the newest, whose bodies are still cached. A deferred output never becomes due, so a falling cap
- * takes no CPU from new requests.
+ * <p>The deferred outputs never grow beyond the cap. A short overload defers all outputs. A longer one spreads the rest
+ * of the cap evenly over {@code PACED_DEFERRAL_NANOS}, so that goodput is level. The due outputs are the newest, whose
+ * bodies are still cached. A deferred output never becomes due, so a falling cap takes no CPU from new requests.
  */
 final class DeferralController {
-    /**
-     * Deferral resumes for about this share of the cap or of a larger backlog, because it leaves a gap in the coverage
-     * each time.
-     */
+    /** Deferral resumes for about this share of the cap, because it leaves a gap in the coverage each time. */
     private static final double MEAN_GAP_SHARE = 0.01;
 
     private final RandomGenerator random;
@@ -54,20 +50,12 @@ final class DeferralController {
         long deferredCount = SequenceSets.countSequences(backlog) - SequenceSets.countSequences(due);
         double freeCount = Math.max(0, capCount - (double) deferredCount);
         isPaced = isOverloaded && ageNanos > FULL_DEFERRAL_NANOS;
-        double elapsedNanos = (double) (nowNanos - lastUpdateNanos);
-        if (!isPaced) {
-            pacedCount = 0;
-        } else if (ageNanos < PACED_DEFERRAL_NANOS) {
-            double timeShare = elapsedNanos / (double) (PACED_DEFERRAL_NANOS - ageNanos);
-            pacedCount = Math.min(freeCount, pacedCount + timeShare * Math.max(0, freeCount - pacedCount));
-        } else {
-            pacedCount = Math.min(capCount, pacedCount + capCount * elapsedNanos / PACED_DEFERRAL_NANOS);
-        }
+        double timeShare =
+                (double) (nowNanos - lastUpdateNanos) / (double) Math.max(1, PACED_DEFERRAL_NANOS - ageNanos);
+        pacedCount = isPaced ? Math.min(freeCount, pacedCount + timeShare * Math.max(0, freeCount - pacedCount)) : 0;
         lastUpdateNanos = nowNanos;
         long allowedCount = (long) (isPaced ? pacedCount : freeCount);
-        if (isDeferring
-                || (double) allowedCount
-                        >= Math.min(capCount / 2, nextGapShare * Math.max(capCount, (double) deferredCount))) {
+        if (isDeferring || (double) allowedCount >= nextGapShare * capCount) {
             long addedCount = deferOutputs(due, allowedCount);
             pacedCount = Math.max(0, pacedCount - (double) addedCount);
             isDeferring = addedCount < allowedCount;

@@ -1,8 +1,6 @@
 package io.stageflow.simulation.deferred;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.control.ControlSettings;
@@ -166,17 +164,14 @@ class DeferredRunnerTest {
         fixture.emitOutputs(500, 420);
         assertThat(fixture.getLeaderMetric("deferred_backlog_pressure_ratio")).isBetween(0.5, 0.65);
         fixture.emitOutputs(500, 450);
-        double capCount = fixture.getLeaderMetric("deferred_backlog_items");
-        processedCount = fixture.sumProcessedCounts();
         for (int second = 0; second < 10; second++) {
+            processedCount = fixture.sumProcessedCounts();
             fixture.emitOutputs(500, 2);
+            assertThat(fixture.sumProcessedCounts() - processedCount).isBetween(850L, 1150L);
             assertThat(fixture.getLeaderMetric("deferred_backlog_pressure_ratio"))
                     .isBetween(0.95, 1.05);
             assertThat(fixture.cluster.getNode(0).getAdmissionPressure()).isZero();
         }
-        // One cap per 900 s is deferred, in steps of up to 1.5% of it.
-        assertThat((double) (fixture.sumProcessedCounts() - processedCount))
-                .isCloseTo(20 * (500 - capCount / 900), within(0.015 * capCount));
         fixture.isOverloaded = false;
         fixture.awaitTwoCopies(Duration.ofNanos(ControlSettings.MAX_DEFERRED_WORK_NANOS));
     }
@@ -194,15 +189,14 @@ class DeferredRunnerTest {
     }
 
     @Test
-    void keepsThePaceInAnOverloadThatOutlastsTheHistory() {
+    void keepsTheCapInAnOverloadThatOutlastsTheHistory() {
         fixture.cluster.listMachines().forEach(machine -> machine.setCpuSlowdown(5));
         fixture.emitOutputs(500, 60);
         fixture.isOverloaded = true;
         fixture.emitOutputs(100, 920);
         double cappedCount = fixture.getLeaderMetric("deferred_backlog_items");
         fixture.emitOutputs(100, 1100);
-        assertThat(fixture.getLeaderMetric("deferred_backlog_items"))
-                .isCloseTo(cappedCount * (920 + 1100) / 920, withinPercentage(5));
+        assertThat(fixture.getLeaderMetric("deferred_backlog_items")).isLessThan(1.05 * cappedCount);
     }
 
     @Test
