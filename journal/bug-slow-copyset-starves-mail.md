@@ -54,17 +54,8 @@ expected failure. Untried: refusing IMAP logins on a starved node, whose session
 
 ## Cost
 
-No format or message changes. After a commit of over 2 s, a partition has 32 KiB in flight, and more than 256 KiB again after 15 s. A partition that was overloaded
-for long can be refused by some writers for about a minute after it recovers, which is four pauses. One outage causes no pause
-(`refusesNothingOnceAnOutageHasEnded`).
-
-## Regression: refusals after two outages (VO1, open)
-
-An independent tester paused two members for 30 s, twice. The idle cluster then refused 33 and 47 of 55 messages in two runs, because the second wait
-took the window below 1. The fix stays, since starving accepted mail is worse. `SlowCopysetTest.refusesNothingOnceTwoOutagesHaveEnded` is an expected failure.
-
-A writer sees failed attempts both in an outage and from a slow partition, so they cannot distinguish the two. Untried: end the pause when an empty batch
-returns promptly.
+No format or message changes. After a commit of over 2 s, a partition has 32 KiB in flight, and more than 256 KiB again after 15 s. The first version of the window
+[refused mail after a recovery](bug-refusals-after-two-outages.md).
 
 ## On real processes
 

@@ -165,8 +165,7 @@ public final class DeliveryRouter {
         }
         route.onApplied = onApplied;
         route.unappliedCount = route.entries.size();
-        // A delivery lingers for up to a round here, and normally for less than half of one at the later hops.
-        long dueNanos = eventLoop.getNanoTime() + forwarder.writerLinger.getMaxDelayNanos() * 3 / 2;
+        long dueNanos = computeDueNanos();
         for (PartitionQueue.Entry entry : route.entries.values()) {
             entry.record
                     .setSequence(route.messageId.sequence())
@@ -254,8 +253,31 @@ public final class DeliveryRouter {
             if (queue.window.isFull(nowNanos, getQueueingNanos(queue, nowNanos), queue.getReadyCount())) {
                 latenessNanos.put(queue.partitionId, Long.MAX_VALUE);
             }
+            if (queue.getReadyCount() == 0 && queue.window.tryStartProbe(nowNanos)) {
+                sendWindowProbe(queue);
+            }
         }
         latenessNanosByPartition = latenessNanos;
+    }
+
+    /** The empty batch takes the path of a delivery, so it shares requests and operations with other writers. */
+    private void sendWindowProbe(PartitionQueue queue) {
+        long dueNanos = computeDueNanos();
+        RoutedBatch batch =
+                RoutedBatch.newBuilder().setPartitionId(queue.partitionId).build();
+        Consumer<BatchOutcome> onOutcome = outcome -> {
+            long nowNanos = eventLoop.getNanoTime();
+            queue.window.endProbe(
+                    nowNanos,
+                    outcome != BatchOutcome.BATCH_FAILED,
+                    environment.getLoadMonitor().subtractDeliveryRoundTrips(nowNanos - dueNanos));
+        };
+        forwarder.submitBatch(new PendingBatch(batch, onOutcome), 0);
+    }
+
+    /** A delivery lingers for up to a round here, and normally for less than half of one at the later hops. */
+    private long computeDueNanos() {
+        return eventLoop.getNanoTime() + forwarder.writerLinger.getMaxDelayNanos() * 3 / 2;
     }
 
     private void replaceSplitQueues(Partitioning newPartitioning) {

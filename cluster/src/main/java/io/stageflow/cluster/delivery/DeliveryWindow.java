@@ -11,12 +11,14 @@ import java.util.random.RandomGenerator;
  *
  * <p>The age limit of a queue does not bound the wait. Whenever its queue is empty, each writer admits seconds of
  * requests, and a slow partition may need minutes for those of all writers. The window outlasts the queue, and scales
- * until deliveries take {@code TARGET_DELIVERY_AGE_NANOS}. A size below 1 adds a pause after each request.
+ * until deliveries take {@code TARGET_DELIVERY_AGE_NANOS}. A size below 1 adds a pause after each request. Requests are
+ * then too rare to show that the partition has recovered, so the writer also probes it with empty batches.
  */
 final class DeliveryWindow {
     private static final long SLOW_REQUEST_NANOS = DeliveryRouter.SLOW_PARTITION_AGE_NANOS / 2;
     private static final double MIN_SIZE = 0.2;
     private static final double MAX_GROWTH_FACTOR = 1.5;
+    private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** The window is unlimited again after this time without a slow request. It exceeds the longest pause. */
     private static final long EXPIRY_NANOS = Duration.ofSeconds(60).toNanos();
@@ -25,6 +27,8 @@ final class DeliveryWindow {
     private long lastSlowRequestNanos;
     private long lastReductionNanos;
     private long pauseEndNanos;
+    private long nextProbeNanos;
+    private boolean isProbeOutstanding;
 
     /**
      * Records an applied request.
@@ -50,6 +54,26 @@ final class DeliveryWindow {
         // One operation completes the requests of many writers, which must not resume together.
         pauseEndNanos = nowNanos
                 + (size < 1 ? (long) (TARGET_DELIVERY_AGE_NANOS * (1 / size - 1) * random.nextDouble(0.5, 1.5)) : 0);
+        nextProbeNanos = nowNanos;
+    }
+
+    /** Returns whether a probe is due. If so, the caller must send it and call {@link #endProbe}. */
+    boolean tryStartProbe(long nowNanos) {
+        if (size >= 1 || isProbeOutstanding || nowNanos - nextProbeNanos < 0) {
+            return false;
+        }
+        isProbeOutstanding = true;
+        nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+        return true;
+    }
+
+    /** A probe that did not queue shows an idle partition but not its capacity, so it raises the size only up to 1. */
+    void endProbe(long nowNanos, boolean isApplied, long ageNanos) {
+        isProbeOutstanding = false;
+        if (isApplied && ageNanos <= SLOW_REQUEST_NANOS && size < 1) {
+            size = Math.min(1, size * MAX_GROWTH_FACTOR);
+            pauseEndNanos = size < 1 ? pauseEndNanos : nowNanos;
+        }
     }
 
     boolean isLimited(long nowNanos) {

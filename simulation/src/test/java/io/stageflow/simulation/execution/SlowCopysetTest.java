@@ -66,7 +66,6 @@ class SlowCopysetTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "VO1", message = "admitted share after two outages")
     void refusesNothingOnceTwoOutagesHaveEnded() {
         for (int outage = 0; outage < 2; outage++) {
             listTwoMembers()
