@@ -16,6 +16,19 @@ Cost: a node that completes nothing for a few seconds refuses mail, where it use
 
 | Issue | State |
 |---|---|
-| KB16 | The p99 of that run is still 56 s. It includes the outage of 10 s, the takeovers, and a first window that is 20 s of work. Expected failure |
-| KB51 | A node admits up to 256 requests before it knows its capacity. The longest delivery was 21 s at 5 requests a second and 26 s at 3; at 2, the p99 exceeds 30 s. Expected failure. 1,000 nodes were not simulated |
+| KB16 | The p99 of that run is still 56 s. Expected failure; see below |
+| KB51 | [Fixed down to two requests a second](bug-tiny-node-burst.md) |
 | KB17 | `bin/simulate --bad-day 300 --cold` completed two of six steps in the time available, before this fix: the oldest request was 7 and 15 s, against [5 and 13 s](delivery-relay.md#the-congestion-collapse) earlier. Twelve cold nodes stayed under 10 s in four steps. It has no test of its own |
+
+## A smaller first window does not fix KB16
+
+A trace shows that the 750 new requests are delivered within 27 s. The late ones are the 177 that were accepted before the power loss. Their takeovers
+queue behind the new requests, and run the stateless stage about 1,000 times.
+
+| Variant | Delivery p99 in the surge, s | Without any load after the restart |
+|---|---|---|
+| A first window of 128 | 56 | 37 |
+| A first window of 32, which grows to 128 within minutes | 41 | 31 |
+
+The outage of 10 s and the takeovers alone exceed 30 s, so no admission rule after the restart can pass. The smaller window was not kept, because each
+restarted node would also refuse smaller bursts. Untried: fewer repetitions in a takeover. Each further holder starts after 1.5 s, even if the first makes progress.

@@ -39,6 +39,9 @@ public final class AdmissionController {
     /** A window beyond its initial size must drain in this multiple of the target, at the recent completion rate. */
     private static final double MAX_DRAIN_RATIO = 50;
 
+    /** The completion rate is a mean over this many ticks, so it is too low at the start of a burst. */
+    private static final int RATE_TICK_COUNT = (int) (1 / LOAD_SMOOTHING);
+
     private static final double DEFERRED_PRESSURE_GAIN = 5;
     private static final double MEMORY_TICK_COUNT = 60e9 / LOAD_TICK_NANOS;
 
@@ -62,6 +65,7 @@ public final class AdmissionController {
     private double storeSumNanos;
     private double latencySumNanos;
     private double completionCount;
+    private int slowDrainTickCount;
 
     public int getWindowSize() {
         return (int) windowSize;
@@ -123,6 +127,7 @@ public final class AdmissionController {
         double starvedOccupancy = isOverloaded() ? loopPressure : 0;
         minOccupancy = Math.max(
                 Math.max(starvedOccupancy, 2 * load.memoryShare()), Math.max(backlogPressure, deferredPressure));
+        minOccupancy = Math.max(minOccupancy, updateDrainOccupancy(inFlightCount, latencyPressure));
         moveCutoff(fittingSize, inFlightCount);
         latencySumNanos *= 1 - LOAD_SMOOTHING;
         storeSumNanos *= 1 - LOAD_SMOOTHING;
@@ -159,11 +164,29 @@ public final class AdmissionController {
         idleSize += isOverloaded() && pressure > 1
                 ? LOAD_SMOOTHING * (Math.min(2 * loadedSize, INITIAL_WINDOW_SIZE) - idleSize)
                 : (INITIAL_WINDOW_SIZE - idleSize) / MEMORY_TICK_COUNT;
-        double drainableCount = completionCount * LOAD_SMOOTHING / LOAD_TICK_NANOS * targetLatencyNanos;
+        double drainableCount = computeDrainableCount();
         double retainedSize = pressure < 1 ? Math.min(windowSize, 2 * meanInFlightCount) : 0;
         double size = Math.max(Math.max(loadedSize, retainedSize), (1 - pressure) * Math.max(idleSize, drainableCount));
         // Without completions the pressure is 0, and each admitted request would enlarge the window.
         return Math.min(size, Math.max(INITIAL_WINDOW_SIZE, MAX_DRAIN_RATIO * drainableCount));
+    }
+
+    /**
+     * A burst may exceed the smallest window several times, which is a minute of work for a tiny node. Returns the
+     * requests in flight divided by those that drain in {@code MAX_DRAIN_RATIO} targets, once that has stayed above 1
+     * since a late completion. Otherwise returns 0.
+     */
+    private double updateDrainOccupancy(int inFlightCount, double latencyPressure) {
+        double occupancy = inFlightCount / Math.max(1, MAX_DRAIN_RATIO * computeDrainableCount());
+        boolean isSlow =
+                inFlightCount > MIN_WINDOW_SIZE && occupancy > 1 && (latencyPressure > 1 || slowDrainTickCount > 0);
+        slowDrainTickCount = isSlow ? Math.min(slowDrainTickCount + 1, RATE_TICK_COUNT) : 0;
+        return slowDrainTickCount == RATE_TICK_COUNT ? occupancy : 0;
+    }
+
+    /** Returns the requests that complete within the target latency, at the recent completion rate. */
+    private double computeDrainableCount() {
+        return completionCount * LOAD_SMOOTHING / LOAD_TICK_NANOS * targetLatencyNanos;
     }
 
     private void moveCutoff(double fittingSize, int inFlightCount) {

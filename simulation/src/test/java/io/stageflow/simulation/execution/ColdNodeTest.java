@@ -39,9 +39,21 @@ class ColdNodeTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "KB51", message = "delivery p99")
     void deliversTheFirstWindowOfATinyNodeWithinThirtySeconds() {
         assertSurgeIsDelivered(createFixture(2), 2);
+    }
+
+    @Test
+    void deliversABurstOfHighPriorityOnATinyNodeWithinThirtySeconds() {
+        LoadFixture fixture = createFixture(5);
+        fixture.maxLoad = 2.5;
+        assertSurgeIsDelivered(fixture, 5);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB51", message = "delivery p99")
+    void deliversTheSmallestWindowWithinThirtySecondsAtOneRequestPerSecond() {
+        assertSurgeIsDelivered(createFixture(1), 1);
     }
 
     private static LoadFixture createFixture(int nodeCapacity) {
