@@ -1,6 +1,7 @@
 package io.stageflow.control.admission;
 
 import static io.stageflow.control.ControlSettings.INITIAL_WINDOW_SIZE;
+import static io.stageflow.control.ControlSettings.LOAD_TICK_NANOS;
 import static io.stageflow.control.ControlSettings.TARGET_LATENCY_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -8,14 +9,21 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.stageflow.control.load.NodeLoad;
 import java.util.ArrayDeque;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionControllerTest {
+    /** A starved node must close within a third of the 30 s in which its requests are due. */
+    private static final long MAX_CLOSING_NANOS = 10_000_000_000L;
+
+    private static final long STORE_NANOS = 40_000_000;
+
     private final AdmissionController controller = new AdmissionController();
     private final ArrayDeque<Long> admissionNanos = new ArrayDeque<>();
     private long nowNanos;
+    private long maxLatencyNanos;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 5, 20})
@@ -43,8 +51,48 @@ class AdmissionControllerTest {
         assertThat(controller.computeCutoff(0)).as("without overload").isZero();
         assertThat(controller.getWindowSize()).isEqualTo(INITIAL_WINDOW_SIZE);
         runQueue(1, 1);
-        IntStream.range(0, 400).forEach(_ -> controller.endTick(starved, 0, 0, 0));
+        LongStream.range(0, MAX_CLOSING_NANOS / LOAD_TICK_NANOS).forEach(_ -> controller.endTick(starved, 0, 0, 0));
         assertThat(controller.computeCutoff(0)).isGreaterThan(AdmissionController.MAX_PRIORITY);
+    }
+
+    @Test
+    void followsTenfoldCapacityStepsInBothDirections() {
+        for (double capacityPerMilli : new double[] {20, 2, 0.2, 2, 20}) {
+            measureUtilization(2500, capacityPerMilli);
+            for (int second = 0; second < 30; second++) {
+                assertThat(measureUtilization(1000, capacityPerMilli))
+                        .as("utilization at capacityPerMilli=%s second=%d", capacityPerMilli, second)
+                        .isGreaterThan(0.95);
+                assertThat(maxLatencyNanos)
+                        .as("latency at capacityPerMilli=%s second=%d", capacityPerMilli, second)
+                        .isLessThan(300_000_000);
+            }
+        }
+    }
+
+    /** Offers unlimited demand to a server behind a fixed delay, and returns the used share of its capacity. */
+    private double measureUtilization(int durationMillis, double capacityPerMilli) {
+        int completedCount = 0;
+        double credit = 0;
+        maxLatencyNanos = 0;
+        for (int millis = 0; millis < durationMillis; millis++) {
+            nowNanos += 1_000_000;
+            credit = credit % 1 + capacityPerMilli;
+            while (credit >= 1 && !admissionNanos.isEmpty() && nowNanos - admissionNanos.element() >= STORE_NANOS) {
+                long latencyNanos = nowNanos - admissionNanos.remove();
+                controller.recordCompletion(STORE_NANOS, latencyNanos);
+                maxLatencyNanos = Math.max(maxLatencyNanos, latencyNanos);
+                completedCount++;
+                credit--;
+            }
+            while (controller.admitPriority(1, admissionNanos.size())) {
+                admissionNanos.add(nowNanos);
+            }
+            if (nowNanos % LOAD_TICK_NANOS == 0) {
+                controller.endTick(NodeLoad.IDLE, admissionNanos.size(), 0, 0);
+            }
+        }
+        return completedCount / (capacityPerMilli * durationMillis);
     }
 
     /**

@@ -2,7 +2,9 @@ package io.stageflow.mail.sender;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.mail.sender.SimulatedSenders.Mix;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.stream.IntStream;
@@ -35,6 +37,26 @@ class ClosedLoopTest {
     }
 
     @Test
+    void servesOneAddressThroughACongestedNetworkForTwoMinutes() {
+        MailCluster cluster = new MailCluster(6);
+        double peak = SimulatedSenders.computePeak(cluster, Mix.INBOUND);
+        cluster.machines.getNetwork().setReordering(1, Duration.ofMillis(200));
+        new SimulatedSenders(cluster, Mix.INBOUND, 2 * peak).hasOneAddress = true;
+        cluster.measureRate(DELIVERED, 20);
+        assertThat(cluster.measureRate(DELIVERED, 100)).isGreaterThan(0.8 * peak);
+    }
+
+    @Test
+    void acceptsHalfOfPeakDuringAFlood() {
+        MailCluster cluster = new MailCluster(6);
+        double peak = SimulatedSenders.computePeak(cluster, Mix.INBOUND);
+        SimulatedSenders ordinary = new SimulatedSenders(cluster, Mix.LEGITIMATE, peak / 2);
+        ordinary.measureAcceptedShare(60);
+        new SimulatedSenders(cluster, Mix.INBOUND, 3 * peak).isFlood = true;
+        assertThat(ordinary.measureAcceptedShare(60)).isGreaterThan(0.99);
+    }
+
+    @Test
     void acceptsOtherMailDuringAFlood() {
         MailCluster cluster = new MailCluster(6);
         double peak = SimulatedSenders.computePeak(cluster, Mix.INBOUND);
@@ -53,6 +75,41 @@ class ClosedLoopTest {
         var _ = new SimulatedSenders(cluster, Mix.SPAM, 9.5 * peak);
         assertThat(legitimate.measureAcceptedShare(10)).isGreaterThan(0.99);
         assertThat(cluster.measureRate(DELIVERED, 5)).isGreaterThan(0.8 * peak);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB52", message = "accepted share at speed")
+    void acceptsLegitimateMailDuringAStormWhileTheCpuSpeedVaries() {
+        MailCluster cluster = new MailCluster(2);
+        double peak = SimulatedSenders.computePeak(cluster, Mix.INBOUND);
+        SimulatedSenders legitimate = new SimulatedSenders(cluster, Mix.LEGITIMATE, peak / 2);
+        legitimate.measureAcceptedShare(20);
+        var _ = new SimulatedSenders(cluster, Mix.SPAM, 9.5 * peak);
+        assertThat(legitimate.measureAcceptedShare(10)).isGreaterThan(0.99);
+        for (int cycle = 0; cycle < 10; cycle++) {
+            cluster.machines.listMachines().forEach(machine -> machine.setCpuSlowdown(1 / 0.55));
+            assertThat(legitimate.measureAcceptedShare(1))
+                    .as("accepted share at speed=0.55")
+                    .isGreaterThan(0.99);
+            cluster.machines.listMachines().forEach(machine -> machine.setCpuSlowdown(1 / 0.8));
+            assertThat(legitimate.measureAcceptedShare(4))
+                    .as("accepted share at speed=0.8")
+                    .isGreaterThan(0.99);
+        }
+    }
+
+    /** A backlog at its cap allows no further deferral. Filling it would take 15 minutes. */
+    @Test
+    void holdsGoodputInASurgeWithoutDeferral() {
+        MailCluster cluster = new MailCluster(6, Mechanism.DEFERRAL);
+        double peak = SimulatedSenders.computePeak(cluster, Mix.INBOUND);
+        SimulatedSenders senders = new SimulatedSenders(cluster, Mix.INBOUND, peak / 2);
+        senders.measureAcceptedShare(15);
+        senders.setRate(10 * peak);
+        senders.measureAcceptedShare(10);
+        assertThat(cluster.measureRate(DELIVERED, 15) / peak)
+                .as("goodput without deferral")
+                .isGreaterThan(0.8);
     }
 
     @Test

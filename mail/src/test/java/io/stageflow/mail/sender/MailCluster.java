@@ -1,6 +1,7 @@
 package io.stageflow.mail.sender;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.graph.Body;
@@ -39,12 +40,15 @@ final class MailCluster {
     /** Multiplies all CPU costs. Slower nodes shorten a test, but their few connections vary more. */
     final int costFactor;
 
-    MailCluster(int costFactor) {
+    MailCluster(int costFactor, Mechanism... disabledMechanisms) {
         this.costFactor = costFactor;
         ClusterMap map = SimulatedCluster.createMap(MACHINE_COUNT);
         machines = new SimulatedCluster<>(1, MACHINE_COUNT, environment -> startNode(environment, map));
         simulation = machines.getSimulation();
-        machines.listMachines().forEach(machine -> machine.setSharesCores(true));
+        machines.listMachines().forEach(machine -> {
+            machine.setSharesCores(true);
+            List.of(disabledMechanisms).forEach(machine::disableMechanism);
+        });
         machines.startNodes();
         simulation.advanceTime(Duration.ofSeconds(5));
     }

@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.util.concurrent.EventExecutor;
 import io.stageflow.mail.TestProcess;
 import jakarta.mail.Session;
 import jakarta.mail.Transport;
 import jakarta.mail.internet.MimeMessage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.BindException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
@@ -130,6 +135,47 @@ class SmtpServerTest {
         } finally {
             release.complete(null);
         }
+    }
+
+    @Test
+    void spendsLittleEventLoopTimeOnAConnectionFlood() throws IOException {
+        fixture.source.setLoad(4);
+        long startLoopNanos = sumEventLoopCpuNanos();
+        long startAcceptNanos = sumAcceptThreadCpuNanos();
+        for (int batch = 0; batch < 20; batch++) {
+            List<TestSmtpClient> clients = new ArrayList<>();
+            while (clients.size() < 100) {
+                clients.add(fixture.connectFrom("127.0.0.2"));
+            }
+            for (TestSmtpClient client : clients) {
+                try (client) {
+                    client.expectCodes(421);
+                }
+            }
+        }
+        double loopNanos = (double) (sumEventLoopCpuNanos() - startLoopNanos);
+        double acceptNanos = (double) (sumAcceptThreadCpuNanos() - startAcceptNanos);
+        assertThat(loopNanos / (loopNanos + acceptNanos)).isLessThan(0.3);
+    }
+
+    private long sumEventLoopCpuNanos() {
+        long cpuNanos = 0;
+        for (EventExecutor eventLoop : fixture.eventLoops) {
+            cpuNanos += CompletableFuture.supplyAsync(
+                            ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, eventLoop)
+                    .join();
+        }
+        return cpuNanos;
+    }
+
+    private static long sumAcceptThreadCpuNanos() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith("smtp-accept"))
+                // The threads of earlier fixtures may still be stopping.
+                .sorted(Comparator.comparingLong(Thread::threadId).reversed())
+                .limit(2)
+                .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+                .sum();
     }
 
     @Test
