@@ -70,7 +70,12 @@ public final class GraphExecutor {
                 requirements,
                 new PartnerClocks(environment, rpc, membership));
         context = new ExecutionContext(environment, log, pipeline, outputs, router);
-        source = new DurableSource(context, graph, requirements, new OutcomeReader(environment, membership, groups));
+        source = new DurableSource(
+                context,
+                graph,
+                requirements,
+                new OutcomeReader(environment, membership, groups),
+                membership.getPeerHealth());
         membership.getPeerHealth().setOverloadSignal(source::isOverloaded);
         outboxSender = new OutboxSender(environment, groups, forwarder, outputs, graph);
         stateMachine.setOutboxListener(outboxSender::onItemAdded);

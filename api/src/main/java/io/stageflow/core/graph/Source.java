@@ -26,6 +26,11 @@ public interface Source<I> {
         return false;
     }
 
+    /** Whether commits may be waiting for this node, because a node that shares a partition with it is slow or down. */
+    default boolean isNeededForMajority() {
+        return true;
+    }
+
     /**
      * Returns why a new request for {@code key} is refused, or counts it against the share of the key and returns null.
      */

@@ -13,6 +13,7 @@ import io.stageflow.cluster.queue.ExecutionContext;
 import io.stageflow.cluster.queue.GraphRequest;
 import io.stageflow.cluster.queue.StageRequirements;
 import io.stageflow.control.ControlSettings;
+import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.OverloadReason;
@@ -52,14 +53,21 @@ public final class DurableSource {
     private final RequestWriter writer;
     private final StageRequirements requirements;
     private final OutcomeReader outcomes;
+    private final PeerHealth health;
     private final Map<String, LongAdder> commitCountsBySource = new HashMap<>();
     private final boolean isAdmissionControlEnabled;
     private final boolean isPartitionRefusalEnabled;
     private final Map<OverloadReason, LongAdder> refusalCounts = new EnumMap<>(OverloadReason.class);
     private volatile @Nullable OverloadReason closedReason = OverloadReason.NOT_READY;
+    private volatile boolean isNeededForMajority = true;
 
     public DurableSource(
-            ExecutionContext context, Graph<?> graph, StageRequirements requirements, OutcomeReader outcomes) {
+            ExecutionContext context,
+            Graph<?> graph,
+            StageRequirements requirements,
+            OutcomeReader outcomes,
+            PeerHealth health) {
+        this.health = health;
         this.requirements = requirements;
         this.outcomes = outcomes;
         this.context = context;
@@ -137,6 +145,7 @@ public final class DurableSource {
                         Math.max(MIN_PARTITION_QUEUE_LIMIT, MAX_PARTITION_WINDOW_COUNT * window.getSize()));
         closedReason =
                 context.pipeline().isAvailable() ? context.log().checkWritable() : OverloadReason.STAGE_UNAVAILABLE;
+        isNeededForMajority = health.hasAvoidedPartner();
     }
 
     /** Returns why the node admits nothing whatever its load, or null. */
@@ -151,6 +160,10 @@ public final class DurableSource {
 
     boolean isCpuStarved() {
         return context.environment().getLoadMonitor().getLoad().isStarved();
+    }
+
+    boolean isNeededForMajority() {
+        return isNeededForMajority;
     }
 
     public Stream<UndeliveredRequest> streamUndeliveredRequests() {

@@ -29,6 +29,11 @@ public record VertexSource<I>(DurableSource shared, Graph.SourceVertex<I> vertex
     }
 
     @Override
+    public boolean isNeededForMajority() {
+        return shared.isNeededForMajority();
+    }
+
+    @Override
     public @Nullable OverloadReason checkKey(String key) {
         return checkKey(key, DurableSource.ORDINARY_PRIORITY);
     }

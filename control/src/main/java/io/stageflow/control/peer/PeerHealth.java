@@ -46,6 +46,8 @@ public final class PeerHealth {
     private final OffloadController offload = new OffloadController();
     private BooleanSupplier isOverloaded = () -> false;
     private HealthReport localReport = HealthReport.UNKNOWN;
+    private List<Integer> partnerIds = List.of();
+
     /** The reports of the live partners. A node that has lost them all still compares itself with the last ones. */
     private List<HealthReport> referenceReports = List.of();
 
@@ -113,6 +115,7 @@ public final class PeerHealth {
 
     /** Sets the nodes from which heartbeats are expected. */
     public void setPartners(List<Integer> partnerIds) {
+        this.partnerIds = List.copyOf(partnerIds);
         failureDetector.setPartners(partnerIds);
         partnerReports.keySet().retainAll(partnerIds);
     }
@@ -147,6 +150,10 @@ public final class PeerHealth {
     /** Whether the node should get no work that another node can do, or that can wait. */
     public boolean isAvoided(int nodeId) {
         return isSlow(nodeId) || isSuspected(nodeId);
+    }
+
+    public boolean hasAvoidedPartner() {
+        return partnerIds.stream().anyMatch(this::isAvoided);
     }
 
     /**

@@ -1,8 +1,8 @@
 package io.stageflow.mail.smtp;
 
 /**
- * Slows an accept loop that cannot empty its listen backlog although the node admits nobody. Such a node is too slow to
- * answer every sender, and other nodes wait for its commits. One thread records batches; the getters are thread-safe.
+ * Slows an accept loop that cannot empty its listen backlog although the node admits nobody, while other nodes wait for
+ * its commits. Such a node is too slow to do both. One thread records batches; the getters are thread-safe.
  */
 final class AcceptBackoff {
     /** At this age of the backlog, the loop pauses as long as it works. journal/smtp-refusal.md. */
@@ -16,10 +16,10 @@ final class AcceptBackoff {
     private volatile long backlogAgeNanos;
 
     /** Records a batch that took {@code elapsedNanos} and left sockets in the backlog. Returns the pause after it. */
-    long recordFullBatch(long elapsedNanos, boolean isAdmissionClosed) {
+    long recordFullBatch(long elapsedNanos, boolean mustYieldCpu) {
         long batchNanos = Math.min(elapsedNanos, MAX_BATCH_NANOS);
         long ageNanos = backlogAgeNanos;
-        long pauseNanos = isAdmissionClosed ? (long) (getPauseRatio() * (double) batchNanos) : 0;
+        long pauseNanos = mustYieldCpu ? (long) (getPauseRatio() * (double) batchNanos) : 0;
         backlogAgeNanos = ageNanos + batchNanos + pauseNanos;
         return pauseNanos;
     }

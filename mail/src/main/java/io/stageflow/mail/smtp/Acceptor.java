@@ -40,7 +40,7 @@ final class Acceptor implements EpollIoHandle {
     private final Socket socket;
     private final SocketHandler handler;
     private final SmtpMetrics metrics;
-    private final BooleanSupplier isAdmissionClosed;
+    private final BooleanSupplier mustYieldCpu;
     private final AcceptBackoff backoff = new AcceptBackoff();
     private final byte[] peerAddressBytes = new byte[32];
     private final ByteBuffer peerAddress = ByteBuffer.wrap(peerAddressBytes);
@@ -56,8 +56,8 @@ final class Acceptor implements EpollIoHandle {
             Socket socket,
             SocketHandler handler,
             SmtpMetrics metrics,
-            BooleanSupplier isAdmissionClosed) {
-        this.isAdmissionClosed = isAdmissionClosed;
+            BooleanSupplier mustYieldCpu) {
+        this.mustYieldCpu = mustYieldCpu;
         this.eventLoop = eventLoop;
         this.socket = socket;
         this.handler = handler;
@@ -150,7 +150,7 @@ final class Acceptor implements EpollIoHandle {
         }
         metrics.refusalNanos.add(refusalNanos);
         if (socketCount == MAX_BATCH_SIZE) {
-            return backoff.recordFullBatch(startNanos - batchStartNanos, isAdmissionClosed.getAsBoolean());
+            return backoff.recordFullBatch(startNanos - batchStartNanos, mustYieldCpu.getAsBoolean());
         }
         backoff.recordEmptyBacklog();
         return refusalNanos > 0 ? POLL_INTERVAL_NANOS : 0;

@@ -86,7 +86,7 @@ public final class SmtpServer implements AutoCloseable {
                     socket,
                     connections,
                     context.metrics(),
-                    () -> source.getLoad() >= SourceSession.MAX_LOAD);
+                    () -> source.getLoad() >= SourceSession.MAX_LOAD && source.isNeededForMajority());
             openedListeners.add(new Listener(acceptLoop, acceptor, eventLoop, connections));
             listeners = List.copyOf(openedListeners);
             acceptor.startAccepting();

@@ -33,7 +33,10 @@ class AcceptBackoffTest {
         assertThat(measurePauseRatio(20, true)).isLessThan(0.05);
     }
 
-    /** Refusing every sender takes a fifth of the thread's time, once the onset of the slowdown has passed. */
+    /**
+     * A partner is slow too. Refusing every sender takes a fifth of the thread's time, once the onset of the slowdown
+     * has passed.
+     */
     @Test
     @ExpectedFailure(issue = "KB24", message = "answered share")
     void answersEverySenderWhenTheCpuSuffices() {
@@ -42,9 +45,9 @@ class AcceptBackoffTest {
         assertThat(workShare / 0.2).as("answered share").isGreaterThanOrEqualTo(1);
     }
 
-    private double measurePauseRatio(int batchCount, boolean isAdmissionClosed) {
+    private double measurePauseRatio(int batchCount, boolean mustYieldCpu) {
         return IntStream.range(0, batchCount)
-                        .mapToLong(_ -> backoff.recordFullBatch(BATCH_NANOS, isAdmissionClosed))
+                        .mapToLong(_ -> backoff.recordFullBatch(BATCH_NANOS, mustYieldCpu))
                         .average()
                         .orElseThrow()
                 / BATCH_NANOS;

@@ -101,6 +101,23 @@ class OverloadTest {
     }
 
     @Test
+    void slowNodeIsNeededForAMajorityOnlyWhileAPartnerIsSlowOrDown() {
+        LoadFixture fixture = createFixture(6);
+        List<Integer> memberIds = fixture.map.getGroupCopyset(0).nodeIds();
+        Source<Integer> source = fixture.cluster.getNode(memberIds.get(0)).getSource();
+        fixture.cluster.getMachine(memberIds.get(0)).setCpuSlowdown(10);
+        fixture.runLoad(2 * NODE_CAPACITY, 2);
+        assertThat(source.isNeededForMajority()).isFalse();
+
+        fixture.cluster.getNetwork().setNodeDelay(memberIds.get(1), Duration.ofMillis(100));
+        fixture.simulation.runUntil(source::isNeededForMajority, Duration.ofSeconds(5));
+        fixture.cluster.getNetwork().clearFaults();
+        fixture.simulation.runUntil(() -> !source.isNeededForMajority(), Duration.ofSeconds(10));
+        fixture.cluster.getMachine(memberIds.get(1)).kill();
+        fixture.simulation.runUntil(source::isNeededForMajority, Duration.ofSeconds(1));
+    }
+
+    @Test
     void distributedQueueSpreadsUnevenEntryLoad() {
         LoadFixture fixture = createFixture(4);
         fixture.entryNodeCount = 1;
@@ -113,13 +130,26 @@ class OverloadTest {
 
     @Test
     void stageThatWaitsGetsEnoughConcurrency() {
-        LoadFixture fixture =
-                new LoadFixture(3, true, (environment, _) -> SimulatedProcess.blockTask(environment, 200_000_000));
+        LoadFixture fixture = createBlockingFixture();
         fixture.shortenRounds();
+        assertBlockingStageKeepsUp(fixture, 500);
+    }
+
+    /** A delivery lingers for at most two rounds, and the default round of three nodes is 400 ms instead of 100. */
+    @Test
+    void stageThatWaitsGetsEnoughConcurrencyWithDefaultRound() {
+        assertBlockingStageKeepsUp(createBlockingFixture(), 500 + 2 * (400 - 100));
+    }
+
+    private static LoadFixture createBlockingFixture() {
+        return new LoadFixture(3, true, (environment, _) -> SimulatedProcess.blockTask(environment, 200_000_000));
+    }
+
+    private static void assertBlockingStageKeepsUp(LoadFixture fixture, long maxDeliveryMillis) {
         fixture.runLoad(1500, 5);
         LoadFixture.Period period = fixture.runLoad(1500, 4);
         assertThat(period.getAdmittedShare(_ -> true)).isGreaterThan(0.99);
-        assertThat(computePercentile(period.deliveryMillis, 0.99)).isLessThan(500);
+        assertThat(computePercentile(period.deliveryMillis, 0.99)).isLessThan(maxDeliveryMillis);
     }
 
     @Test

@@ -1,0 +1,24 @@
+# A starved node left most connections unanswered (KB24)
+
+Found by the developers: in `bad-day`, slow nodes left 75-88% of their attempts without a reply.
+
+**Cause.** `AcceptBackoff` pauses the accept thread of a node that admits nobody, so that [commits get its CPU](smtp-refusal.md#what-it-cost-on-a-bad-day).
+It then never empties the listen backlog, and the pauses stay. But commits wait for a slow node only if a second member of a copyset is slow or down.
+
+**Fix.** The thread pauses only while a partner is slow or suspected (`Source.isNeededForMajority`).
+
+One of three real nodes had 0.05 cores and got 1,000 connections a second from random addresses, while another received mail. One run per build, on a busy host:
+
+| Percent answered within 10 s, per 10 s | One slow node | Then a second one at 0.05 cores, without connections |
+|---|---|---|
+| Before | 68, 2, 7, 21, 13, 20, 29 | 23, 33, 11, 23 |
+| After | 100 in all seven | 100 in all four |
+
+In both runs, the healthy node's oldest undelivered message was about 1 s at most, sampled every 5 s. The slow node's own was not sampled.
+
+**Test.** `OverloadTest.slowNodeIsNeededForAMajorityOnlyWhileAPartnerIsSlowOrDown` checks the signal. Only the run above checks that the accept thread follows it.
+
+**Open.** With a slow or stopped partner, the node still pauses; `AcceptBackoffTest.answersEverySenderWhenTheCpuSuffices` is the expected failure. The attempt
+without pauses is in the link above: 39% stayed unanswered, and mail waited for 74 s, because refusing alone needed 40 of the node's 50 ms per second.
+
+**Cost.** Refusals can take the accept thread's fair share of a starved node from its replicas, its IMAP sessions and the mail that it has accepted.
