@@ -18,7 +18,8 @@ public interface StatelessStage<I, O> {
 
     /**
      * Whether the external services of this stage answer. While they do not, {@link #processItem} throws
-     * {@link UnavailableException}, which moves the item to another node and does not count as a failed attempt.
+     * {@link UnavailableException}, which moves the item to another node and does not count as a failed attempt. A call
+     * during which a service stopped throws {@link ServiceCrashException}.
      */
     default boolean isAvailable() {
         return true;

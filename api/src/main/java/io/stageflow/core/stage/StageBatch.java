@@ -1,6 +1,7 @@
 package io.stageflow.core.stage;
 
 import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.ServiceCrashException;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Clock;
@@ -64,6 +65,9 @@ final class StageBatch<I, O> {
                     stage.processItem(item.input(), monitoredBody == null ? item.body() : monitoredBody));
         } catch (Throwable failure) {
             ApplicationFailures.rethrowIfFatal(failure);
+            if (failure instanceof ServiceCrashException) {
+                return new StageResult.Interrupted<>();
+            }
             if (isTemporary(failure)) {
                 return new StageResult.Unavailable<>();
             }
@@ -97,7 +101,9 @@ final class StageBatch<I, O> {
     private void reportResult(StageResult<O> result) {
         StageResult<O> reported = result;
         if (hasSeenOutage && !(result instanceof StageResult.Completed<O>)) {
-            reported = mayHaveCausedOutage ? new StageResult.Interrupted<>() : new StageResult.Unavailable<>();
+            reported = mayHaveCausedOutage || result instanceof StageResult.Interrupted<O>
+                    ? new StageResult.Interrupted<>()
+                    : new StageResult.Unavailable<>();
             mayHaveCausedOutage = false;
         }
         items.get(reportedCount++).callback().accept(reported);

@@ -8,7 +8,7 @@ public sealed interface StageResult<O> {
     /** The stage threw an exception or hung, or the body no longer exists; the item is suspect. */
     record Failed<O>(String cause) implements StageResult<O> {}
 
-    /** The stage's service stopped answering while this was its oldest item, which may have blocked it. */
+    /** The stage's service crashed during this item, or stopped answering while this was its oldest one. */
     record Interrupted<O>() implements StageResult<O> {}
 
     /** The queue was full, or something that the stage needs did not answer; the item is not suspect. */

@@ -23,16 +23,19 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.stage.StageResult;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,8 +52,12 @@ public final class DistributedQueue<I, O> {
 
     private static final int MAX_FAILURE_COUNT = 2;
 
-    /** An item that was the oldest one at the start of this many outages of a service is taken for their cause. */
+    /** An item that this many outages of a service have interrupted is taken for their cause. */
     private static final int MAX_INTERRUPTION_COUNT = 3;
+
+    /** Lets all nodes notice one outage, so that it interrupts an item once. */
+    private static final long MIN_INTERRUPTION_DELAY_NANOS =
+            Duration.ofSeconds(2).toNanos();
 
     private static final int MAX_BATCH_SIZE_BYTES = 256 * 1024;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
@@ -84,6 +91,8 @@ public final class DistributedQueue<I, O> {
     private final StageConsumer<I, O> localConsumer;
     private final ConsumerSelector consumers;
     private final List<BiConsumer<I, O>> outputListeners = new CopyOnWriteArrayList<>();
+    private final Queue<Task> interruptedTasks = new ArrayDeque<>();
+    private @Nullable Task runningInterruptedTask;
     private List<Task> pendingTasks = new ArrayList<>();
     private EventLoop.Timer retryTimer = () -> {};
     private boolean isDispatchScheduled;
@@ -167,6 +176,36 @@ public final class DistributedQueue<I, O> {
         scheduleDispatch();
     }
 
+    /** Interrupted tasks run one at a time, so that the cause of a crash does not interrupt the others again. */
+    private void retryInterruptedTask(Task task) {
+        eventLoop.schedule(MIN_INTERRUPTION_DELAY_NANOS + selectJitterNanos(), () -> {
+            interruptedTasks.add(task);
+            startInterruptedTask();
+        });
+        endInterruptedTask(task);
+    }
+
+    private void startInterruptedTask() {
+        interruptedTasks.removeIf(task -> task.output.isDone());
+        if (runningInterruptedTask == null && !interruptedTasks.isEmpty()) {
+            Task task = interruptedTasks.remove();
+            runningInterruptedTask = task;
+            enqueueTask(task);
+        }
+    }
+
+    private void endInterruptedTask(Task task) {
+        if (task.equals(runningInterruptedTask)) {
+            runningInterruptedTask = null;
+            startInterruptedTask();
+        }
+    }
+
+    /** Separates the interrupted tasks of different nodes. */
+    private long selectJitterNanos() {
+        return environment.getRandom().nextLong(MIN_INTERRUPTION_DELAY_NANOS);
+    }
+
     private void scheduleDispatch() {
         if (!isDispatchScheduled && !pendingTasks.isEmpty()) {
             isDispatchScheduled = true;
@@ -186,6 +225,10 @@ public final class DistributedQueue<I, O> {
 
         for (Task task : tasks) {
             ConsumerQueue consumer = consumers.selectConsumer(task.lastNodeId, task.unansweredCount);
+            if (consumer == null && task.interruptionCount > 0) {
+                eventLoop.schedule(selectJitterNanos(), () -> enqueueTask(task));
+                continue;
+            }
             if (consumer == null) {
                 pendingTasks.add(task);
                 continue;
@@ -335,9 +378,13 @@ public final class DistributedQueue<I, O> {
                 return false;
             }
             task.countedBatchNumber = lastBatchNumber;
-            return result instanceof StageResult.Failed<O>
-                    ? ++task.failureCount >= MAX_FAILURE_COUNT
-                    : ++task.interruptionCount >= MAX_INTERRUPTION_COUNT;
+            if (result instanceof StageResult.Failed<O>) {
+                return ++task.failureCount >= MAX_FAILURE_COUNT;
+            }
+            if (task.interruptionCount == 0) {
+                task.output.whenComplete((_, _) -> endInterruptedTask(task));
+            }
+            return ++task.interruptionCount >= MAX_INTERRUPTION_COUNT;
         }
 
         private void handleResult(int taskIndex, StageResult<O> result) {
@@ -363,7 +410,7 @@ public final class DistributedQueue<I, O> {
                             "An item takes the fallback of stage={} (earlier fallbackCount={}): {}",
                             vertex.name(),
                             fallbackCount,
-                            result instanceof StageResult.Failed<O>(String cause) ? cause : "it blocks the service");
+                            result instanceof StageResult.Failed<O>(String cause) ? cause : "it stops the service");
                 }
                 fallbackCount++;
                 completeWithFallback(task.output, task.input);
@@ -371,7 +418,11 @@ public final class DistributedQueue<I, O> {
                 if (isRemote()) {
                     health.recordFailure(consumer.nodeId, Resource.STAGE);
                 }
-                eventLoop.schedule(ControlSettings.FOREGROUND_RETRY.getBackoffNanos(1), () -> enqueueTask(task));
+                if (task.interruptionCount > 0) {
+                    retryInterruptedTask(task);
+                } else {
+                    eventLoop.schedule(ControlSettings.FOREGROUND_RETRY.getBackoffNanos(1), () -> enqueueTask(task));
+                }
             }
         }
     }

@@ -7,11 +7,14 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.SocketAddress;
+import java.net.SocketException;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -52,13 +55,27 @@ final class DaemonCall {
                 : SocketChannel.open().setOption(StandardSocketOptions.TCP_NODELAY, true)) {
             // Sockets have no write timeout; closing the channel ends whichever call is blocked.
             deadline.orTimeout(timeoutMillis, TimeUnit.MILLISECONDS).whenComplete((_, _) -> closeChannel(channel));
-            channel.connect(address);
+            connectChannel(channel, address);
             OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel));
             encoder.writeRequest(output);
             output.flush();
             return new String(Channels.newInputStream(channel).readNBytes(MAX_RESPONSE_SIZE_BYTES), UTF_8);
         } finally {
             deadline.complete(null);
+        }
+    }
+
+    /** Whether the daemon had accepted the connection of the failed call, and ended it before the timeout. */
+    static boolean isAbortedCall(IOException failure) {
+        return !(failure instanceof ConnectException || failure instanceof ClosedChannelException);
+    }
+
+    /** A missing Unix socket gives a plain {@link SocketException}, as a reset connection does. */
+    private static void connectChannel(SocketChannel channel, SocketAddress address) throws IOException {
+        try {
+            channel.connect(address);
+        } catch (SocketException failure) {
+            throw new ConnectException(failure.getMessage());
         }
     }
 

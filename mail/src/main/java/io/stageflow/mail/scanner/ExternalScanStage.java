@@ -1,6 +1,7 @@
 package io.stageflow.mail.scanner;
 
 import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.ServiceCrashException;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.proto.Envelope;
@@ -77,6 +78,9 @@ public final class ExternalScanStage implements StatelessStage<Envelope, Envelop
                 checkDaemons();
                 if (isAvailable()) {
                     throw failure;
+                }
+                if (DaemonCall.isAbortedCall(failure)) {
+                    throw new ServiceCrashException("scanner=" + scanner + " stopped during the scan");
                 }
             }
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.ServiceCrashException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.TestProcess;
 import io.stageflow.mail.proto.Delivery;
@@ -15,6 +16,8 @@ import io.stageflow.mail.score.SignatureSet;
 import io.stageflow.mail.score.SpamModel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +25,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,7 +51,7 @@ class ExternalScanStageTest {
     @Test
     void scansWithClamdAndFollowsItsAvailability() throws Exception {
         ExternalScanStage stage = createStage(new ClamdScanner(address));
-        assertThatThrownBy(() -> scanText(stage, ENVELOPE, "text")).isInstanceOf(UnavailableException.class);
+        assertThatThrownBy(() -> scanText(stage, ENVELOPE, "text")).isExactlyInstanceOf(UnavailableException.class);
         assertThat(stage.isAvailable()).isFalse();
         String aboveMaxFileSize = "scanner test marker\r\n" + "line\r\n".repeat(100_000);
         try (TestProcess _ = startClamd("AlertExceedsMax yes\nAlertEncrypted yes\nStreamMaxLength 1M")) {
@@ -76,6 +80,19 @@ class ExternalScanStageTest {
             assertThat(scanText(stage, ENVELOPE, aboveMaxFileSize.repeat(45)))
                     .startsWith("Junk")
                     .contains("X-Virus-Status: Unverified");
+        }
+    }
+
+    @Test
+    void reportsADaemonThatStopsDuringTheScan() throws Exception {
+        try (ServerSocket listener = new ServerSocket(0, 1, address.getAddress())) {
+            ExternalScanStage stage = createStage(new ClamdScanner(listener.getLocalSocketAddress()));
+            FutureTask<String> scan = new FutureTask<>(() -> scanText(stage, ENVELOPE, "text"));
+            Thread.startVirtualThread(scan);
+            try (Socket _ = listener.accept()) {
+                listener.close();
+            }
+            assertThatThrownBy(scan::get).hasCauseInstanceOf(ServiceCrashException.class);
         }
     }
 

@@ -3,9 +3,12 @@ package io.stageflow.simulation.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.core.graph.ServiceCrashException;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All nodes share the external service of a blocking stage. They notice its pause after a delay. */
 class ServiceOutageTest {
     private static final long DETECTION_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long CALL_NANOS = Duration.ofMillis(50).toNanos();
     private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
     private static final List<Integer> REQUEST_IDS =
             IntStream.rangeClosed(1, 15).boxed().toList();
@@ -67,6 +71,31 @@ class ServiceOutageTest {
         sendRequests();
         cluster.awaitItemCount(REQUEST_IDS.size() + 1);
         assertThat(cluster.appliedItems).containsAll(REQUEST_IDS).contains(-100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10})
+    void onlyRequestThatCrashesTheServiceTakesFallback(int restartSeconds) {
+        AtomicInteger crashCount = new AtomicInteger();
+        cluster.isStageAvailable = () -> !isPaused() || getNanoTime() - pauseStartNanos < CALL_NANOS;
+        cluster.work = (environment, requestId) -> {
+            if (isPaused()) {
+                // A task runs atomically, so calls that start just after the crash stand for concurrent ones.
+                throw getNanoTime() - pauseStartNanos < CALL_NANOS
+                        ? new ServiceCrashException("the connection was reset")
+                        : new UnavailableException("the connection was refused");
+            }
+            if (requestId == 100) {
+                crashCount.incrementAndGet();
+                pauseService(Duration.ofSeconds(restartSeconds));
+                throw new ServiceCrashException("the connection was reset");
+            }
+        };
+        cluster.sendRequest(cluster.openSession(0), 100);
+        sendRequests();
+        cluster.awaitItemCount(REQUEST_IDS.size() + 1);
+        assertThat(cluster.appliedItems).containsAll(REQUEST_IDS).contains(-100);
+        assertThat(crashCount).hasValue(3);
     }
 
     private void sendRequests() {
