@@ -22,7 +22,9 @@ public final class ImapResources {
     final FairShareLimiter<String> connections;
     final FairShareLimiter<String> contentMemory;
     final FairShareLimiter<String> commandMemory;
+    final FairShareLimiter<String> viewMemory;
     final FetchCache fetchCache;
+    private final long viewMemoryBytes;
     private final long commandMemoryBytes;
 
     public ImapResources(int maxConnectionCount, long memoryBytes, Metrics metrics) {
@@ -30,9 +32,17 @@ public final class ImapResources {
                 new FairShareLimiter<>(maxConnectionCount, BASE_CONNECTION_COUNT, Math.ceilDiv(maxConnectionCount, 2));
         long cacheBytes = memoryBytes / 24;
         fetchCache = new FetchCache(cacheBytes);
-        contentMemory = createMemoryPool("content", memoryBytes * 2 / 3 - cacheBytes, metrics);
+        viewMemoryBytes = memoryBytes / 8;
+        viewMemory = new FairShareLimiter<>(viewMemoryBytes, BASE_MEMORY_BYTES, getMaxViewBytes());
+        registerGauges("view", viewMemory, metrics);
+        contentMemory = createMemoryPool("content", memoryBytes * 2 / 3 - cacheBytes - viewMemoryBytes, metrics);
         commandMemoryBytes = memoryBytes / 3;
         commandMemory = createMemoryPool("command", commandMemoryBytes, metrics);
+    }
+
+    /** Limits the views of one account, and the usage up to which sessions keep search caches. */
+    long getMaxViewBytes() {
+        return viewMemoryBytes / 2;
     }
 
     boolean isCommandMemoryScarce() {
@@ -52,10 +62,14 @@ public final class ImapResources {
     private static FairShareLimiter<String> createMemoryPool(String name, long capacityBytes, Metrics metrics) {
         FairShareLimiter<String> pool = new FairShareLimiter<>(
                 capacityBytes, BASE_MEMORY_BYTES, Math.min(MAX_ACCOUNT_MEMORY_BYTES, capacityBytes / 2));
+        registerGauges(name, pool, metrics);
+        return pool;
+    }
+
+    private static void registerGauges(String name, FairShareLimiter<String> pool, Metrics metrics) {
         metrics.registerGauge(
                 "imap_memory_bytes", "Bytes reserved by IMAP commands", pool::getUsedAmount, "pool", name);
         metrics.registerGauge(
                 "imap_waiting_commands", "IMAP commands that wait for memory", pool::getWaitingCount, "pool", name);
-        return pool;
     }
 }

@@ -34,8 +34,12 @@ final class ImapSession implements Runnable {
 
     private static final Duration IDLE_RETRY_DELAY = Duration.ofSeconds(1);
 
+    private static final String NO_VIEW_MEMORY_TEXT =
+            "[UNAVAILABLE] Too many large folders are selected on this server";
+
     private final ImapContext context;
     private final ImapConnection connection;
+    private final ViewLease viewLease;
     private @Nullable ActiveLogin login;
     private @Nullable SelectedFolder selected;
     private String selectedName = "";
@@ -45,6 +49,7 @@ final class ImapSession implements Runnable {
     ImapSession(ImapContext context, ImapConnection connection) {
         this.context = context;
         this.connection = connection;
+        this.viewLease = new ViewLease(connection.resources);
     }
 
     @Override
@@ -59,6 +64,7 @@ final class ImapSession implements Runnable {
             LOGGER.error("An IMAP session ended with an exception", defect);
         } finally {
             closeLogin();
+            viewLease.releaseMemory();
             connection.releaseMemory();
             connection.closeChannel();
         }
@@ -75,12 +81,22 @@ final class ImapSession implements Runnable {
                         context.settings().getFolderNames());
                 extendDeadline();
                 runCommand(reader);
+                updateViewLease();
                 connection.releaseMemory();
                 TimeSlice.yieldIfExpired();
             }
         } catch (IOException failure) {
             connection.releaseMemory();
             connection.writeLine("* BYE " + failure.getMessage());
+        }
+    }
+
+    private void updateViewLease() throws IOException {
+        if (selected == null) {
+            viewLease.releaseMemory();
+        } else if (!viewLease.tryReserveMemory(selected)) {
+            selected = null;
+            throw new IOException(NO_VIEW_MEMORY_TEXT);
         }
     }
 
@@ -178,6 +194,10 @@ final class ImapSession implements Runnable {
                         client.withRequiredName(folderName),
                         client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_FOLDER),
                         name.equals("EXAMINE"));
+                if (!viewLease.tryReserveMemory(selected)) {
+                    selected = null;
+                    throw ImapException.createNo(NO_VIEW_MEMORY_TEXT);
+                }
                 selectedName = folderName;
                 return selected.isReadOnly ? "READ-ONLY" : "READ-WRITE";
             }
@@ -262,6 +282,7 @@ final class ImapSession implements Runnable {
                 } else if (selected != null) {
                     change = selected.client.awaitChange(selected.folderId, selected.state);
                 }
+                updateViewLease();
             } while (!connection.awaitInput(change));
         } finally {
             change.cancel(false);

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A session's view of its selected folder: the messages that the client has been told about. */
 final class SelectedFolder {
+    /** The two bounds of a range in a {@link SequenceSet}, whose array may be half empty. */
+    private static final int RANGE_SIZE_BYTES = 4 * Long.BYTES;
+
+    private static final int BLOCK_OVERHEAD_BYTES = 48;
+
     final MailboxClient client;
     final int folderId;
     final boolean isReadOnly;
@@ -40,6 +45,7 @@ final class SelectedFolder {
     /** Whether the last change of flags or read of messages found no change or message that is still to be reported. */
     boolean wasCurrentAtLastReply;
 
+    private long searchCacheBytes;
     private long lastUidWithSequence;
     private @Nullable List<String> announcedKeywords;
 
@@ -79,10 +85,35 @@ final class SelectedFolder {
     /** Returns the encoded SequenceBlocks of at least the messages of the view. */
     List<ByteString> getSequenceBlocks() {
         if (lastUidWithSequence < state.getLastUid()) {
-            client.extendSequenceBlocks(folderId, sequenceBlocks, state.getLastUid());
+            try {
+                client.extendSequenceBlocks(folderId, sequenceBlocks, state.getLastUid());
+            } finally {
+                searchCacheBytes = sequenceBlocks.stream()
+                        .mapToLong(block -> block.size() + BLOCK_OVERHEAD_BYTES)
+                        .sum();
+            }
             lastUidWithSequence = state.getLastUid();
         }
         return sequenceBlocks;
+    }
+
+    /** Returns the memory that this selection holds between commands, besides its search cache. */
+    long getViewSizeBytes() {
+        long rangeCount = (long) recentUids.getRangeCount()
+                + unreportedExpunges.getRangeCount()
+                + contestedUids.getRangeCount()
+                + ownChangeNumbers.getRangeCount();
+        return view.getSizeBytes() + rangeCount * RANGE_SIZE_BYTES;
+    }
+
+    long getSearchCacheBytes() {
+        return searchCacheBytes;
+    }
+
+    void dropSearchCache() {
+        sequenceBlocks.clear();
+        searchCacheBytes = 0;
+        lastUidWithSequence = 0;
     }
 
     void requireWritable() {

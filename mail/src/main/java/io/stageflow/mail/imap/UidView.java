@@ -1,20 +1,18 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.core.util.SequenceSet;
-import io.stageflow.core.util.SequenceSets;
-import java.util.Arrays;
-import java.util.List;
 import java.util.stream.Stream;
+import org.apache.lucene.util.packed.PackedInts;
+import org.apache.lucene.util.packed.PackedLongValues;
 
 /**
- * An immutable mapping between the message sequence numbers of a session and UIDs. Its size grows with the number of
- * gaps, not with the number of messages.
+ * An immutable mapping between the message sequence numbers of a session and UIDs. It takes a few bytes per gap in the
+ * UIDs.
  */
 final class UidView {
-    private final SequenceSet uids;
-    private final long[] firstUids;
-    /** The message sequence number of each element of {@code firstUids}. */
-    private final long[] firstNumbers;
+    private final PackedLongValues firstUids;
+    /** The message sequence number of each element of {@code firstUids}, and then the one after the last message. */
+    private final PackedLongValues firstNumbers;
 
     private final long messageCount;
 
@@ -22,21 +20,27 @@ final class UidView {
     private final long uidBase;
 
     UidView(SequenceSet uids, long uidBase) {
-        this.uids = uids;
         this.uidBase = uidBase;
-        List<SequenceSet.Range> ranges = uids.listRanges();
-        firstUids = ranges.stream().mapToLong(SequenceSet.Range::start).toArray();
-        firstNumbers = new long[ranges.size()];
+        PackedLongValues.Builder uidBuilder = PackedLongValues.monotonicBuilder(PackedInts.COMPACT);
+        PackedLongValues.Builder numberBuilder = PackedLongValues.monotonicBuilder(PackedInts.COMPACT);
         long count = 0;
-        for (int index = 0; index < ranges.size(); index++) {
-            firstNumbers[index] = count + 1;
-            count += ranges.get(index).end() - ranges.get(index).start();
+        for (int index = 0; index < uids.getRangeCount(); index++) {
+            SequenceSet.Range range = uids.getRange(index);
+            uidBuilder.add(range.start());
+            numberBuilder.add(count + 1);
+            count += range.end() - range.start();
         }
+        firstUids = uidBuilder.build();
+        firstNumbers = numberBuilder.add(count + 1).build();
         messageCount = count;
     }
 
     SequenceSet copyUids() {
-        return uids.copy();
+        return selectUids(SelectedFolder.createAllUids());
+    }
+
+    long getSizeBytes() {
+        return firstUids.ramBytesUsed() + firstNumbers.ramBytesUsed();
     }
 
     long getMessageCount() {
@@ -69,7 +73,7 @@ final class UidView {
                 selected.addRange(findUid(low), findUid(Math.min(high, messageCount)) + 1);
             }
         }
-        return SequenceSets.computeIntersection(selected, uids);
+        return selectUids(selected);
     }
 
     /** Returns the greatest number in the set {@code text}, or 0 if it has only wildcards. */
@@ -79,6 +83,22 @@ final class UidView {
                 .mapToLong(UidView::parsePositive)
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns the UIDs of this view that are in {@code candidates}. */
+    private SequenceSet selectUids(SequenceSet candidates) {
+        SequenceSet selected = new SequenceSet();
+        for (SequenceSet.Range candidate : candidates.listRanges()) {
+            for (long index = findRangeIndex(candidate.start(), firstUids); index < firstUids.size(); index++) {
+                long start = firstUids.get(index);
+                if (start >= candidate.end()) {
+                    break;
+                }
+                long end = start + firstNumbers.get(index + 1) - firstNumbers.get(index);
+                selected.addRange(Math.max(start, candidate.start()), Math.min(end, candidate.end()));
+            }
+        }
+        return selected;
     }
 
     private long findUid(long number) {
@@ -93,9 +113,23 @@ final class UidView {
         return number;
     }
 
-    private static long translateValue(long value, long[] sourceStarts, long[] targetStarts) {
-        int position = Arrays.binarySearch(sourceStarts, value);
-        int index = position >= 0 ? position : -position - 2;
-        return targetStarts[index] + value - sourceStarts[index];
+    private static long translateValue(long value, PackedLongValues sourceStarts, PackedLongValues targetStarts) {
+        long index = findRangeIndex(value, sourceStarts);
+        return targetStarts.get(index) + value - sourceStarts.get(index);
+    }
+
+    /** Returns the index of the last of {@code starts} that is at most {@code value}, or 0 if there is none. */
+    private static long findRangeIndex(long value, PackedLongValues starts) {
+        long lowIndex = 0;
+        long highIndex = starts.size();
+        while (highIndex - lowIndex > 1) {
+            long middleIndex = (lowIndex + highIndex) / 2;
+            if (starts.get(middleIndex) <= value) {
+                lowIndex = middleIndex;
+            } else {
+                highIndex = middleIndex;
+            }
+        }
+        return lowIndex;
     }
 }
