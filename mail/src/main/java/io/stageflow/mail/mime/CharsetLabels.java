@@ -19,6 +19,10 @@ final class CharsetLabels {
                             + "x-windows-50220 x-windows-50221 IBM437 IBM850 IBM852 x-IBM874 x-IBM942C x-IBM949 x-IBM950")
                     .split(" "));
 
+    /** Labels that the libraries lack, with that of the closest charset. */
+    private static final Map<String, String> SUBSTITUTE_LABELS = Map.of(
+            "koi8-ru", "koi8-u", "euc-cn", "gbk", "iso-2022-jp-1", "iso-2022-jp-2", "iso-2022-jp-3", "iso-2022-jp");
+
     // Charset.forName takes milliseconds for a name that the JDK lacks.
     private static final Map<String, Charset> CHARSETS_BY_LABEL = indexCharsets();
 
@@ -35,6 +39,7 @@ final class CharsetLabels {
                 .collect(Collectors.groupingBy(StandardEncodingTranslator.INSTANCE::encodingNameFromLabel))
                 .forEach((name, labels) -> addLabels(Charset.forName(name, UTF_8), labels, charsets));
         OTHER_CHARSET_NAMES.forEach(name -> addLabels(Charset.forName(name), List.of(name), charsets));
+        SUBSTITUTE_LABELS.forEach((label, substitute) -> charsets.put(label, charsets.get(substitute)));
         return charsets;
     }
 

@@ -15,8 +15,6 @@ final class LineUnfolder {
     /** The previous byte, if its meaning depends on the next one. */
     private byte pending = NONE;
 
-    private boolean isInEscape;
-
     LineUnfolder(MimePart.LineFolding folding) {
         isFlowed = folding == MimePart.LineFolding.FLOWED;
     }
@@ -53,22 +51,18 @@ final class LineUnfolder {
         return length;
     }
 
-    /** RFC 5545 3.1 and 3.3.11: a blank after a line break joins two lines, and a backslash starts an escape. */
+    /** RFC 5545 3.1: a blank after a line break joins two lines. */
     private int addContentLineByte(byte previous, byte value, byte[] output, int length) {
         if (previous == '\n' && (value == ' ' || value == '\t')) {
             return length;
         }
         if (previous == '\n') {
             output[length++] = previous;
-            isInEscape = false;
         }
         if (value == '\n') {
             pending = value;
-        } else if (value == '\\' && !isInEscape) {
-            isInEscape = true;
         } else {
-            output[length++] = isInEscape && (value == 'n' || value == 'N') ? (byte) '\n' : value;
-            isInEscape = false;
+            output[length++] = value;
         }
         return length;
     }

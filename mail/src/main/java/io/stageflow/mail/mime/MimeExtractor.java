@@ -156,6 +156,7 @@ public final class MimeExtractor extends MimeParser {
 
     @Override
     void parseAttachedMessage(ContentFields fields, int depth) throws IOException {
+        handler.onAttachedMessage(fields.createPart().fileName());
         TransferDecoder decoder = TransferDecoder.createDecoder(fields.getTransferEncoding());
         if (decoder == null) {
             super.parseAttachedMessage(fields, depth);

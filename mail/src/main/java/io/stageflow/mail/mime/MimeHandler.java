@@ -5,6 +5,9 @@ public interface MimeHandler {
     /** Receives each header field of the message, of its parts and of attached messages. */
     default void onHeader(HeaderField field) {}
 
+    /** Precedes the header fields of an attached message. {@code fileName} may be empty. */
+    default void onAttachedMessage(String fileName) {}
+
     /** Starts a leaf part. A preamble or epilogue that is not blank is a plain text part. */
     default void startPart(MimePart part) {}
 

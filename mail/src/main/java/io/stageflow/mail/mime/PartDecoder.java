@@ -29,6 +29,9 @@ final class PartDecoder {
             textDecoder.startText(part);
             htmlScanner.startDocument(handler);
             textHandler = part.mediaType().equals("text/html") ? htmlScanner : handler;
+            if (part.lineFolding() == MimePart.LineFolding.CONTENT_LINES) {
+                textHandler = new ContentLineUnescaper(handler);
+            }
         }
     }
 

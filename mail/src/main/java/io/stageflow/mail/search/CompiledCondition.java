@@ -4,8 +4,10 @@ import io.stageflow.mail.proto.IndexCondition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 
@@ -17,12 +19,21 @@ sealed interface CompiledCondition {
      * {@code literal} is not empty.
      *
      * @param words consecutive words, of which the last is a prefix
+     * @param spacedPairs by their index in {@code words}
      * @param literal a result of {@link CompiledCondition#foldLiteral} that must occur too, which only a scan can
      *     decide
      * @param alternatives conditions of which each suffices for a match
      */
-    record Phrase(List<byte[]> words, String literal, boolean includesHeaders, List<FieldValue> alternatives)
+    record Phrase(
+            List<byte[]> words,
+            Map<Integer, SpacedPair> spacedPairs,
+            String literal,
+            boolean includesHeaders,
+            List<FieldValue> alternatives)
             implements CompiledCondition {}
+
+    /** Two characters of an unspaced script with a space between them, which also matches punctuation. */
+    record SpacedPair(byte[] first, byte[] second) {}
 
     /** A predicate that some folded value of the field {@code name} satisfies. It takes one or more values as lines. */
     record FieldValue(String name, Predicate<BytesRef> predicate) implements CompiledCondition {}
@@ -58,11 +69,19 @@ sealed interface CompiledCondition {
 
     private static FieldValue compileSubstring(String fieldName, String text) {
         String folded = new String(TextFolding.foldText(text), StandardCharsets.ISO_8859_1);
-        return new FieldValue(
-                fieldName,
-                // With one character per byte, this is a vectorized search for bytes.
-                values -> new String(values.bytes, values.offset, values.length, StandardCharsets.ISO_8859_1)
-                        .contains(folded));
+        return new FieldValue(fieldName, values -> containsSubstring(values, folded));
+    }
+
+    private static boolean containsSubstring(BytesRef values, String folded) {
+        // With one character per byte, this is a vectorized search for bytes.
+        String text = new String(values.bytes, values.offset, values.length, StandardCharsets.ISO_8859_1);
+        for (int index = text.indexOf(folded); index >= 0; index = text.indexOf(folded, index + 1)) {
+            if (TextFolding.isCharacterEnd(
+                    values.bytes, values.offset + index + folded.length(), values.offset + values.length)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**
@@ -74,10 +93,20 @@ sealed interface CompiledCondition {
 
     static CompiledCondition compilePhrase(String text, boolean includesHeaders) {
         List<byte[]> words = new ArrayList<>();
+        Map<Integer, SpacedPair> spacedPairs = new HashMap<>();
         WordTokenizer tokenizer = new WordTokenizer() {
             @Override
             void onWord(byte[] word, int offset, int length) {
                 words.add(Arrays.copyOfRange(word, offset, offset + length));
+            }
+
+            @Override
+            void onSpacedPair(byte[] word, int length, int secondOffset) {
+                spacedPairs.put(
+                        words.size(),
+                        new SpacedPair(
+                                Arrays.copyOf(word, secondOffset), Arrays.copyOfRange(word, secondOffset, length)));
+                onWord(word, 0, length);
             }
 
             @Override
@@ -96,6 +125,7 @@ sealed interface CompiledCondition {
         }
         return new Phrase(
                 words,
+                spacedPairs,
                 literal,
                 includesHeaders,
                 includesHeaders ? List.of(compileSubstring(IndexSchema.SUBSTRING_COLUMN, text)) : List.of());

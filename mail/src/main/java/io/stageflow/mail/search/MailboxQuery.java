@@ -109,6 +109,7 @@ final class MailboxQuery {
     private record Evaluation(MailboxSegment slice, FixedBitSet matches, FixedBitSet candidates) {
         void searchPhrase(FixedBitSet messages, CompiledCondition.Phrase phrase) throws IOException {
             boolean isExact = phrase.words().size() == 1
+                    && phrase.spacedPairs().isEmpty()
                     && phrase.literal().isEmpty()
                     && phrase.words().getFirst().length <= IndexSchema.MAX_TERM_BYTES;
             FixedBitSet withWords = filterByWords(messages, phrase);
@@ -149,15 +150,22 @@ final class MailboxQuery {
                     : List.of(IndexSchema.BODY_WORDS);
             FixedBitSet remaining = messages;
             for (int index = 0; index < phrase.words().size(); index++) {
-                byte[] word = phrase.words().get(index);
-                BytesRef term = new BytesRef(word, 0, Math.min(word.length, IndexSchema.MAX_TERM_BYTES));
-                remaining = slice.filterByTerm(
-                        remaining,
-                        fields,
-                        term,
-                        /* isPrefix= */ index == phrase.words().size() - 1);
+                CompiledCondition.SpacedPair pair = phrase.spacedPairs().get(index);
+                boolean isLast = index == phrase.words().size() - 1;
+                FixedBitSet withWord = slice.filterByTerm(
+                        remaining, fields, createTerm(phrase.words().get(index)), /* isPrefix= */ isLast);
+                if (pair != null) {
+                    FixedBitSet withFirst =
+                            slice.filterByTerm(remaining, fields, createTerm(pair.first()), /* isPrefix= */ false);
+                    withWord.or(slice.filterByTerm(withFirst, fields, createTerm(pair.second()), /* isPrefix= */ true));
+                }
+                remaining = withWord;
             }
             return remaining;
+        }
+
+        private static BytesRef createTerm(byte[] word) {
+            return new BytesRef(word, 0, Math.min(word.length, IndexSchema.MAX_TERM_BYTES));
         }
     }
 }

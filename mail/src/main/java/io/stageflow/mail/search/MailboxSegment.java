@@ -104,8 +104,11 @@ final class MailboxSegment {
             for (BytesRef current = terms.seekCeil(term) == TermsEnum.SeekStatus.END ? null : terms.term();
                     current != null && (isPrefix ? StringHelper.startsWith(current, term) : current.equals(term));
                     current = isPrefix ? terms.next() : null) {
-                postings = terms.postings(postings, PostingsEnum.NONE);
-                readPostings(postings, bits);
+                if (TextFolding.isCharacterEnd(
+                        current.bytes, current.offset + term.length, current.offset + current.length)) {
+                    postings = terms.postings(postings, PostingsEnum.NONE);
+                    readPostings(postings, bits);
+                }
             }
         }
         if (bits.scanIsEmpty()) {

@@ -72,8 +72,17 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
 
     @Override
     public final void startPart(MimePart part) {
+        addFileName(part.fileName());
+    }
+
+    @Override
+    public final void onAttachedMessage(String fileName) {
+        addFileName(fileName);
+    }
+
+    private void addFileName(String fileName) {
         isInBody = true;
-        addWords(part.fileName());
+        addWords(fileName);
         endSection();
     }
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,11 @@ final class TextFolding {
     }
 
     /** A code point's role and its folded form in UTF-8. */
-    record Folded(Role role, byte[] bytes) {}
+    record Folded(Role role, byte[] bytes) {
+        boolean isBlank() {
+            return bytes.length == 0 || (bytes.length == 1 && bytes[0] == ' ');
+        }
+    }
 
     private static final Set<UnicodeScript> UNSPACED_SCRIPTS = EnumSet.of(
             UnicodeScript.HAN,
@@ -99,6 +104,18 @@ final class TextFolding {
             }
         }
         return Arrays.copyOf(folded, length);
+    }
+
+    /**
+     * Whether a match may end at {@code offset} of the folded {@code text[0, end)}. Folding separates the final
+     * consonant of a Hangul syllable and the voicing mark of a kana, without which they are other characters.
+     */
+    static boolean isCharacterEnd(byte[] text, int offset, int end) {
+        if (end - offset < 3 || (text[offset] & 0xf0) != 0xe0) {
+            return true;
+        }
+        int next = UnicodeUtil.codePointAt(text, offset, null).codePoint;
+        return (next < 0x11a8 || next > 0x11ff) && next != 0x3099 && next != 0x309a;
     }
 
     private static Folded computeFolding(int codePoint) {

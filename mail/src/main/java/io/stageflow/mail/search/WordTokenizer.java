@@ -32,6 +32,11 @@ abstract class WordTokenizer {
     /** In an unspaced run, the offset of the second character in {@code word}, or 0 if there is only one. */
     private int secondOffset;
 
+    /** In an unspaced run, whether white space precedes the last character, and whether it follows it. */
+    private boolean hasInnerSpace;
+
+    private boolean hasTrailingSpace;
+
     /** The fragments of the current word that precede an optional break. */
     private final byte[] compound = new byte[MAX_WORD_BYTES + TermBytes.PADDING_BYTES];
 
@@ -46,6 +51,11 @@ abstract class WordTokenizer {
         for (int bound = 0; bound < 2 * wordCount; bound += 2) {
             onWord(text, bounds[bound], Math.min(bounds[bound + 1] - bounds[bound], MAX_WORD_BYTES));
         }
+    }
+
+    /** Receives a pair whose characters have white space between them. */
+    void onSpacedPair(byte[] word, int length, int secondOffset) {
+        onWord(word, 0, length);
     }
 
     /** Receives the last character of an unspaced run, after the pair that ends with it. */
@@ -142,7 +152,8 @@ abstract class WordTokenizer {
         TextFolding.Folded folded = TextFolding.foldCodePoint(codePoint);
         switch (folded.role()) {
             case SEPARATOR -> {
-                if (!isUnspaced || !Character.isWhitespace(codePoint)) {
+                hasTrailingSpace = isUnspaced && (Character.isWhitespace(codePoint) || folded.isBlank());
+                if (!hasTrailingSpace) {
                     endWord();
                 }
             }
@@ -158,6 +169,8 @@ abstract class WordTokenizer {
                 } else if (secondOffset > 0) {
                     emitPair();
                 }
+                hasInnerSpace = hasTrailingSpace;
+                hasTrailingSpace = false;
                 isUnspaced = true;
                 secondOffset = wordLength;
                 appendBytes(folded.bytes());
@@ -171,7 +184,11 @@ abstract class WordTokenizer {
     }
 
     private void emitPair() {
-        onWord(word, 0, wordLength);
+        if (hasInnerSpace) {
+            onSpacedPair(word, wordLength, secondOffset);
+        } else {
+            onWord(word, 0, wordLength);
+        }
         wordLength -= secondOffset;
         System.arraycopy(word, secondOffset, word, 0, wordLength);
     }

@@ -146,6 +146,47 @@ class IndexedMailSearchTest {
     }
 
     @Test
+    void findsUnspacedPhrasesAcrossSeparators() throws IOException {
+        fixture.addMessages(
+                "Content-Type: text/html\n\n회의&nbsp;자료", "\n北京、上海。山、川、海 abc", "\nภาษา\u200bไทย", "\n東京、都内、上海");
+        fixture.assertMatches(new BodyText("회의 자료"), 1);
+        for (String text : List.of("北京 上海", "北京、上海", "北京 上", "京 上", "上海 山 川 海 abc")) {
+            fixture.assertMatches(new BodyText(text), 2);
+        }
+        fixture.assertMatches(new BodyText("ภาษาไทย"), 3);
+        for (String text : List.of("京都", "東京 上海", "北京 海", "山 海", "北京 上 山", "山 川 川", "京 上 abc")) {
+            fixture.assertMatches(new BodyText(text));
+        }
+    }
+
+    @Test
+    void matchesNoPartOfASyllable() throws IOException {
+        fixture.addMessages("Subject: 이상 バグ\n\n이상 バグ", "Subject: 이상 이사 バク\n\n이사를 バク");
+        for (String text : List.of("이사", "사", "バク")) {
+            fixture.assertMatches(new BodyText(text), 2);
+            fixture.assertMatches(new HeaderText("Subject", text), 2);
+        }
+    }
+
+    @Test
+    void findsTheNameOfAnAttachedMessage() throws IOException {
+        fixture.addMessages("Content-Type: message/rfc822; name=quarterly.eml\n\nSubject: a\n\nb");
+        fixture.assertMatches(new BodyText("quarterly"), 1);
+    }
+
+    @Test
+    void findsCalendarTextWhoseBytesIncludeABackslash() throws IOException {
+        for (String label : List.of("iso-2022-jp", "shift_jis", "big5", "iso-2022-jp-1", "euc-cn")) {
+            fixture.addMessage(
+                    SearchFixture.MAILBOX,
+                    "Content-Type: text/calendar; charset=%s\r\n\r\nA:許 本日表示\\nnext"
+                            .formatted(label)
+                            .getBytes(Charset.forName(label.replace("jp-1", "jp"))));
+        }
+        fixture.assertMatches(new BodyText("本日表示 next"), 1, 2, 3, 4, 5);
+    }
+
+    @Test
     void findsWordsInScriptsWithoutSpaces() throws IOException {
         fixture.addMessages("\n请在周五之前提交发\n票和合同。PDF", "\n회의는 서울에서 ｶﾞｲﾄﾞ 🎉", "\nประชุมวันศุกร์");
         fixture.addMessage(
