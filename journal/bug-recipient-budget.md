@@ -15,3 +15,10 @@ Rejected on paper: a share per sender, which a few more addresses defeat; and ab
 
 **Cost.** Up to twice the memory for recipients. The second budget can still be used up if a client names enough different large aliases:
 their mailboxes must total 1,000 plus ten per allowed connection.
+
+## Many different aliases
+
+`RecipientBudgetTest.acceptsManyDifferentAliasesDuringStalledUploads` used up that second budget, and failed. The shared sets are gone.
+A first recipient that does not fit is now kept as an address, and expanded again at the end of the message, so a stalled upload holds no mailboxes.
+
+**Cost.** Such a message needs a second lookup, and goes to the alias's members at that time. If the lookup fails or the alias is gone, it gets 451 after its content.

@@ -31,8 +31,7 @@ final class MailTransaction {
     private final Command.Mail mail;
     private final Upload<Envelope> upload;
     private final Envelope.Builder envelope = Envelope.newBuilder();
-    private Map<String, UserDirectory.Account> mailboxes = new LinkedHashMap<>();
-    private boolean hasSharedMailboxes;
+    private final Map<String, UserDirectory.Account> mailboxes = new LinkedHashMap<>();
     private int mailboxListSizeBytes;
     private int permitCount;
     private int headerSizeBytes;
@@ -51,7 +50,15 @@ final class MailTransaction {
     }
 
     boolean hasRecipients() {
-        return !mailboxes.isEmpty();
+        return envelope.getRecipientsCount() > 0;
+    }
+
+    /**
+     * Whether the only recipient is an alias whose mailboxes did not fit in the budget. It needs {@link #addMailboxes}
+     * just before the commit.
+     */
+    boolean hasUnexpandedAlias() {
+        return hasRecipients() && mailboxes.isEmpty();
     }
 
     List<String> listRecipients() {
@@ -72,27 +79,26 @@ final class MailTransaction {
         int missingPermitCount = Math.max(0, entryCount - GUARANTEED_RECIPIENT_COUNT - permitCount);
         if (envelope.getRecipientsCount() == MAX_RECIPIENT_COUNT
                 || listSizeBytes > MAX_MAILBOX_LIST_SIZE_BYTES
-                || hasSharedMailboxes) {
+                || hasUnexpandedAlias()) {
             return Reply.TOO_MANY_RECIPIENTS;
         }
-        if (missingPermitCount > 0 && !context.recipientBudget().permits.tryAcquire(missingPermitCount)) {
-            return hasRecipients() ? Reply.TOO_MANY_RECIPIENTS : addOnlyRecipient(address, accounts);
+        if (missingPermitCount > 0 && !context.recipientBudget().tryAcquire(missingPermitCount)) {
+            if (hasRecipients()) {
+                return Reply.TOO_MANY_RECIPIENTS;
+            }
+            // A sender can move later recipients to another transaction, but cannot divide the first one.
+            envelope.addRecipients(address);
+            return Reply.RECIPIENT_OK;
         }
         permitCount += missingPermitCount;
         mailboxListSizeBytes = listSizeBytes;
         envelope.addRecipients(address);
-        accounts.forEach(account -> mailboxes.put(account.mailbox(), account));
+        addMailboxes(accounts);
         return Reply.RECIPIENT_OK;
     }
 
-    /** A sender can move later recipients to another transaction, but cannot divide the first one. */
-    private Reply addOnlyRecipient(String address, List<UserDirectory.Account> accounts) {
-        context.recipientBudget().acquireSharedMailboxes(accounts).ifPresent(sharedMailboxes -> {
-            mailboxes = sharedMailboxes;
-            hasSharedMailboxes = true;
-            envelope.addRecipients(address);
-        });
-        return hasSharedMailboxes ? Reply.RECIPIENT_OK : Reply.TOO_MANY_RECIPIENTS;
+    void addMailboxes(List<UserDirectory.Account> accounts) {
+        accounts.forEach(account -> mailboxes.put(account.mailbox(), account));
     }
 
     /**
@@ -165,12 +171,8 @@ final class MailTransaction {
     }
 
     private void releasePermits() {
-        if (hasSharedMailboxes) {
-            context.recipientBudget().releaseSharedMailboxes(mailboxes);
-            hasSharedMailboxes = false;
-        }
         if (permitCount > 0) {
-            context.recipientBudget().permits.release(permitCount);
+            context.recipientBudget().release(permitCount);
             permitCount = 0;
         }
     }

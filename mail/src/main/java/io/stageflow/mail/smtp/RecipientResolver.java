@@ -2,6 +2,7 @@ package io.stageflow.mail.smtp;
 
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.directory.UserDirectory.Account;
 import io.stageflow.mail.proto.Envelope;
@@ -35,6 +36,16 @@ final class RecipientResolver {
                         ? new Resolution(accounts, checkAccounts(accounts, priority))
                         : new Resolution(List.of(), Reply.DIRECTORY_UNAVAILABLE))
                 .thenCompose(resolution -> checkQuotas(resolution, declaredSizeBytes));
+    }
+
+    /** Returns the current accounts of an accepted recipient. The future fails if it has none. */
+    CompletableFuture<List<Account>> expandAlias(String address) {
+        return directory.resolveRecipient(address).thenApply(accounts -> {
+            if (accounts.isEmpty()) {
+                throw new UnavailableException("address=" + address + " no longer exists");
+            }
+            return accounts;
+        });
     }
 
     void recordMessage(Collection<Account> accounts, long sizeBytes) {

@@ -9,6 +9,7 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.proto.Envelope;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ record SessionContext(
         RecipientResolver recipientResolver,
         MailEventLog events,
         Supplier<@Nullable SslContext> tlsContext,
-        RecipientBudget recipientBudget,
+        Semaphore recipientBudget,
         SmtpMetrics metrics,
         TraceHeaders traceHeaders,
         ByteBuf contentBuffer) {
@@ -41,7 +42,7 @@ record SessionContext(
                 new RecipientResolver(directory, runtime),
                 events,
                 tlsContext,
-                new RecipientBudget(MailTransaction.MAX_RECIPIENT_COUNT
+                new Semaphore(MailTransaction.MAX_RECIPIENT_COUNT
                         + RECIPIENT_PERMITS_PER_CONNECTION * settings.maxConnectionCount()),
                 new SmtpMetrics(metrics),
                 new TraceHeaders(settings.hostname()),

@@ -318,6 +318,23 @@ final class SmtpSession {
     }
 
     private void endMessage(MailTransaction message) {
+        if (message.getRefusal() != null || !message.hasUnexpandedAlias()) {
+            endTransaction(message);
+            return;
+        }
+        connection.awaitResult(
+                context.recipientResolver().expandAlias(message.listRecipients().getFirst()),
+                accounts -> {
+                    message.addMailboxes(accounts);
+                    endTransaction(message);
+                },
+                () -> {
+                    message.refuseMessage(Reply.DIRECTORY_UNAVAILABLE);
+                    endTransaction(message);
+                });
+    }
+
+    private void endTransaction(MailTransaction message) {
         Reply refusal = message.getRefusal();
         temporaryRefusal = null;
         if (refusal != null) {

@@ -22,15 +22,16 @@ class RecipientBudgetTest {
     private static final int MAX_CONNECTION_COUNT = 100;
     private static final String RELAY_ADDRESS = "127.0.0.2";
 
+    private final SmtpSettings settings = new SmtpSettings(
+            SmtpFixture.SETTINGS.listenAddress(),
+            "mx.example.test",
+            SmtpSettings.DEFAULT_MAX_MESSAGE_SIZE_BYTES,
+            MAX_CONNECTION_COUNT,
+            List.of(IpRange.fromAddress(InetAddress.ofLiteral(RELAY_ADDRESS))),
+            List.of());
+
     @Test
     void acceptsALargeAliasDuringStalledUploads() throws IOException {
-        SmtpSettings settings = new SmtpSettings(
-                SmtpFixture.SETTINGS.listenAddress(),
-                "mx.example.test",
-                SmtpSettings.DEFAULT_MAX_MESSAGE_SIZE_BYTES,
-                MAX_CONNECTION_COUNT,
-                List.of(IpRange.fromAddress(InetAddress.ofLiteral(RELAY_ADDRESS))),
-                List.of());
         try (SmtpFixture fixture = new SmtpFixture(settings, new AliasDirectory());
                 TestSmtpClient relay = fixture.connectFrom(RELAY_ADDRESS);
                 TestSmtpClient first = fixture.openSession();
@@ -64,6 +65,34 @@ class RecipientBudgetTest {
         }
     }
 
+    @Test
+    void acceptsManyDifferentAliasesDuringStalledUploads() throws IOException {
+        AliasDirectory directory = new AliasDirectory();
+        try (SmtpFixture fixture = new SmtpFixture(settings, directory)) {
+            List<TestSmtpClient> senders = new ArrayList<>();
+            while (senders.size() < 60) {
+                senders.add(fixture.connectFrom(RELAY_ADDRESS));
+            }
+            // The first 40 use up the shared recipients.
+            for (int index = 0; index < senders.size(); index++) {
+                senders.get(index)
+                        .sendText("EHLO relay.test\r\n" + MAIL + "RCPT TO:<" + index + ALIAS + ">\r\nDATA\r\n")
+                        .expectCodes(220, 250, 250, 250, 354);
+            }
+            senders.get(59).sendText("text\r\n.\r\n").expectCodes(250);
+            directory.hasUsers = false;
+            senders.get(58).sendText("text\r\n.\r\n" + MAIL).expectCodes(451, 250);
+
+            assertThat(fixture.runtime.listRequests()).hasSize(1);
+            assertThat(fixture.runtime.listRequests().getLast().keys())
+                    .hasSize(ALIAS_MAILBOX_COUNT)
+                    .allMatch(mailbox -> mailbox.endsWith("59" + ALIAS));
+            for (TestSmtpClient sender : senders) {
+                sender.close();
+            }
+        }
+    }
+
     private static void startStalledUpload(TestSmtpClient client, int recipientCount) throws IOException {
         client.sendText(MAIL).expectCodes(250);
         for (int index = 0; index < recipientCount; index++) {
@@ -73,11 +102,15 @@ class RecipientBudgetTest {
     }
 
     private static final class AliasDirectory implements UserDirectory {
+        volatile boolean hasUsers = true;
+
         @Override
         public CompletableFuture<List<Account>> resolveRecipient(String address) {
-            return CompletableFuture.completedFuture(IntStream.range(0, address.equals(ALIAS) ? ALIAS_MAILBOX_COUNT : 1)
-                    .mapToObj(index -> new Account("user" + index + "@example.test", 0))
-                    .toList());
+            return CompletableFuture.completedFuture(
+                    IntStream.range(0, address.endsWith(ALIAS) ? ALIAS_MAILBOX_COUNT : 1)
+                            .filter(_ -> hasUsers)
+                            .mapToObj(index -> new Account("user" + index + "." + address, 0))
+                            .toList());
         }
 
         @Override
