@@ -12,7 +12,18 @@ Ending every unquoted value at white space, as RFC 2045 does, would cut the comm
 
 **Tests.** `HeaderSyntaxTest`; `namesUtf16WithoutAByteOrderMark` in `SettingsTest` and `FileUserStoreTest`.
 
-**Cost.** Both parsers decide what is indexed, so messages that are already in an index keep the former reading until `mailbox reindex`.
+**Cost.** Both parsers decide what is indexed, so messages that are already in an index keep the former reading until it is rebuilt.
 Raising the index version rebuilt every index by itself, but an independent tester found that old and new nodes then kept closing each other's
 index during a rolling upgrade (VU4): a range of another version fails the whole store. That was worse than the bug, and is undone. A future change of
 the version must first make `StoreUpdater` skip such ranges.
+
+## Rebuilding the stored index
+
+`IndexUpgrade` keeps the version, and does what `mailbox reindex` does: once per node, after the cluster has format 2. Each node reserves a period
+in the registry, of 20 s plus 1 s per 2 MiB of its index, so that searches usually have the second copy. That rate is an estimate; an overlap only slows searches.
+
+Discarding the index at a node's first start was rejected on paper: old nodes would compute the same results again.
+
+**Test.** `IndexUpgradeTest` checks the schedule.
+
+**Cost.** All stored mail is indexed once more, at low priority. Until the last node's period, a search can still get the former reading.

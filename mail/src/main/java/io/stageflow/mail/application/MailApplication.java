@@ -48,6 +48,7 @@ public final class MailApplication implements Application<Envelope> {
     private final ScoreStage scoreStage;
     private final @Nullable ExternalScanStage scanStage;
     private final PublicCertificate certificate;
+    private final IndexUpgrade indexUpgrade;
     private volatile @Nullable SmtpServer smtpServer;
 
     public MailApplication(Settings settings, NodeSettings nodeSettings) throws IOException {
@@ -74,6 +75,7 @@ public final class MailApplication implements Application<Envelope> {
         scanStage = ScannerConfiguration.createScanStage(
                 settings, receiver.smtpSettings().hostname());
         certificate = new PublicCertificate(settings);
+        indexUpgrade = new IndexUpgrade(getIndexDirectory());
     }
 
     private static char parseDelimiter(String value) {
@@ -106,6 +108,10 @@ public final class MailApplication implements Application<Envelope> {
         addReindexRoute(services);
         certificate.registerMetrics(services.metrics());
         AccountRegistry registry = new AccountRegistry(services.runtime().getKeyedClient());
+        indexUpgrade.start(
+                services.operations()::areAllNodesUpgraded,
+                registry,
+                services.runtime().getDeferredClient(MailGraph.INDEX_STAGE)::rebuildLocalStore);
         UserDirectory directory = directoryConfiguration.startDirectory(services, registry);
         new TraceRoutes(services, directory).addRoutes();
         MailEventLog events = new MailEventLog(getEventDirectory());

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.StringValue;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.rpc.Packet;
@@ -81,6 +82,11 @@ public final class NodeOperations {
                 .filter(nodeId -> !map.isLost(nodeId))
                 .sorted()
                 .toList();
+    }
+
+    /** Whether the cluster's format excludes nodes of release 09183ccf. */
+    public boolean areAllNodesUpgraded() {
+        return membership.getMap().formatVersion() >= FormatVersions.FORMAT_2;
     }
 
     public void addOperation(String name, Operation operation) {

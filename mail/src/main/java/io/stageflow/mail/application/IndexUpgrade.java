@@ -1,0 +1,110 @@
+package io.stageflow.mail.application;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.server.config.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.lucene.index.IndexFileNames;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds this node's search index once if release 09183ccf, which misread some headers, may have contributed to it.
+ * Each node reserves a period for that, so that searches can use the second copy.
+ */
+final class IndexUpgrade {
+    private static final Logger LOGGER = LoggerFactory.getLogger(IndexUpgrade.class);
+    private static final String MARKER_NAME = "index.current";
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+    private static final long MIN_PERIOD_SECONDS = 20;
+
+    /** A slower rebuild overlaps the next one, which costs only the speed of searches. */
+    private static final long REBUILT_BYTES_PER_SECOND = 2 << 20;
+
+    private final Path indexDirectory;
+    private final Path markerFile;
+    private final boolean hadIndex;
+    private long startEpochSeconds;
+    private boolean needsRebuild = true;
+
+    /** Must precede the opening of the index. */
+    IndexUpgrade(Path indexDirectory) {
+        this.indexDirectory = indexDirectory;
+        markerFile = indexDirectory.resolveSibling(MARKER_NAME);
+        hadIndex = Stream.ofNullable(indexDirectory.toFile().list())
+                .flatMap(Stream::of)
+                .anyMatch(name -> name.startsWith(IndexFileNames.SEGMENTS));
+    }
+
+    void start(
+            BooleanSupplier areAllNodesUpgraded,
+            AccountRegistry registry,
+            Supplier<CompletableFuture<Void>> discardIndex) {
+        needsRebuild = hadIndex || !areAllNodesUpgraded.getAsBoolean();
+        Thread.ofPlatform().name("index-upgrade").daemon().start(() -> {
+            while (!advanceUpgrade(areAllNodesUpgraded.getAsBoolean(), registry, discardIndex, Instant.now())) {
+                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            }
+        });
+    }
+
+    /** Returns whether the upgrade is complete. Until all nodes are upgraded, an old one could compute the results. */
+    boolean advanceUpgrade(
+            boolean areAllNodesUpgraded,
+            AccountRegistry registry,
+            Supplier<CompletableFuture<Void>> discardIndex,
+            Instant now) {
+        try {
+            if (areAllNodesUpgraded && !Files.exists(markerFile)) {
+                if (needsRebuild && now.getEpochSecond() >= reservePeriod(registry, now)) {
+                    discardIndex.get().join();
+                    needsRebuild = false;
+                }
+                if (!needsRebuild) {
+                    PrivateFiles.writeString(markerFile, "");
+                }
+            }
+        } catch (IOException | RuntimeException failure) {
+            LOGGER.debug("Cannot upgrade the search index yet: {}", failure.toString());
+        }
+        return Files.exists(markerFile);
+    }
+
+    /** Returns the start of this node's period. The registry holds the end of the last one. */
+    private long reservePeriod(AccountRegistry registry, Instant now) throws IOException {
+        if (startEpochSeconds == 0) {
+            long periodSeconds = MIN_PERIOD_SECONDS + measureIndexBytes() / REBUILT_BYTES_PER_SECOND;
+            // Concurrent updates to one value would all succeed, so each has a random suffix.
+            ByteString end = registry.updateNote(
+                    "index-upgrade",
+                    value -> ByteString.copyFromUtf8(
+                            (Math.max(parseSeconds(value), now.getEpochSecond()) + periodSeconds) + " "
+                                    + UUID.randomUUID()));
+            startEpochSeconds = parseSeconds(end) - periodSeconds;
+            LOGGER.info(
+                    "The search index of the previous release is rebuilt at {}",
+                    Instant.ofEpochSecond(startEpochSeconds));
+        }
+        return startEpochSeconds;
+    }
+
+    private static long parseSeconds(ByteString value) {
+        return value.isEmpty() ? 0 : Long.parseLong(value.toStringUtf8().split(" ", 2)[0]);
+    }
+
+    private long measureIndexBytes() throws IOException {
+        try (Stream<Path> files = Files.walk(indexDirectory)) {
+            return files.mapToLong(file -> file.toFile().length()).sum();
+        }
+    }
+}
