@@ -32,6 +32,9 @@ class FolderReader {
     /** No gap extends beyond this UID, since some clients store UIDs as signed 32-bit integers. */
     static final long MAX_SKIPPED_UID = Integer.MAX_VALUE / 2;
 
+    /** Leaves room within 32 bits for the loss number. */
+    private static final long MAX_TIMED_UID_VALIDITY = 0xffffffffL - (1 << 26);
+
     private static final long MAX_CLOCK_SKEW_SECONDS = 3600;
 
     private static final int MAX_BLOCKS_PER_REPLY = 1024;
@@ -70,7 +73,7 @@ class FolderReader {
         if (lossSeconds == folder.getLossEpochSeconds()) {
             return;
         }
-        long minValue = lossSeconds + folder.getUidValidityLeadSeconds();
+        long minValue = Math.min(lossSeconds + folder.getUidValidityLeadSeconds(), MAX_TIMED_UID_VALIDITY);
         long value = Math.max(minValue, folderId + folder.getUidValidityOffset());
         if (value > minValue + MAX_CLOCK_SKEW_SECONDS) {
             // Earlier versions recorded no lead, so only the generation makes this value depend on the time.

@@ -86,6 +86,17 @@ class UidsAfterLossTest {
                 .isLessThan(readUidValidity(newState.selectInbox(), "Work"));
     }
 
+    @Test
+    void lateLossKeepsAHighUidValidityWithin32Bits() throws IOException {
+        new MailboxClient(lostState.requests, ImapFixture.USER)
+                .executeCommand(
+                        MailboxCommand.newBuilder().setCreateFolder("Work").setProposedUidValidity(4_100_000_000L));
+
+        lostState.runtime.getKeyedClient().recordLoss(Instant.now().getEpochSecond() + 300_000_000);
+
+        assertThat(readUidValidity(lostState.selectInbox(), "Work")).isBetween(4_100_000_001L, 0xffffffffL);
+    }
+
     /** An INBOX that no client has selected has no stored state. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
