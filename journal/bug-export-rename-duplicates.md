@@ -34,3 +34,9 @@ another folder has after a restore to before the rename.
 **Tests.** `importFollowsTheRenameOfARestoredFolder`, `importFollowsARenameThatPrecedesARestore`, `importFollowsARenameThatChangesTheUidValidity`.
 
 **Cost.** About 40 bytes per folder in a snapshot, and in the state of a restored folder. A snapshot of 09183ccf has no GUIDs, so its folders are found by name.
+
+## An empty folder blocked the import after a restore
+
+`importTakesNoRestoredFolderForAnotherWithItsFormerId` failed when its two exports fell into different seconds. A snapshot omits an unused INBOX or Junk, so
+the restored mailbox gives it another UIDVALIDITY, and the import refused that folder although it had imported nothing into it. Such a folder now
+accepts the new value (`importContinuesAFormerlyEmptyFolderUnderAnotherUidValidity`).

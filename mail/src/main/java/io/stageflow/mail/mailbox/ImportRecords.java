@@ -46,6 +46,13 @@ public final class ImportRecords {
         return StateQuery.newBuilder().setCatalog(true).setIncludesDeletedImports(true);
     }
 
+    /** Whether {@code sourceName} had no UID when it was imported, so that its UIDVALIDITY may change. */
+    public static boolean isEmptyImport(ImportProgress progress, String sourceName) {
+        return progress.getLastSourceUid() == 0
+                && !sourceName.isEmpty()
+                && progress.getSourceName().equals(sourceName);
+    }
+
     static boolean isInEffect(KeyedView state) {
         return state.getStageVersion() >= FIRST_STAGE_VERSION;
     }
@@ -56,7 +63,8 @@ public final class ImportRecords {
                 !batch.getSourceGuid().isEmpty() && batch.getSourceGuid().equals(folder.getSourceGuid());
         return (folder.getSourceUidValidity() != 0
                         && folder.getSourceUidValidity() != batch.getSourceUidValidity()
-                        && !hasSameGuid)
+                        && !hasSameGuid
+                        && !isEmptyImport(getProgress(folder), batch.getSourceName()))
                 || (!folder.getSourceId().isEmpty() && !folder.getSourceId().equals(batch.getSourceId()))
                 || (batch.getIsRestore() && !folder.getRestoredSourceName().isEmpty());
     }

@@ -108,6 +108,8 @@ final class ImportTargets {
     /** Whether a folder with {@code progress} belongs to another Maildir, or to another folder of this one. */
     boolean hasOtherSource(ImportProgress progress, ImportProgress source) {
         return progress.getSourceUidValidity() != 0
+                && !(ImportRecords.isEmptyImport(progress, source.getSourceName())
+                        && progress.getSourceId().equals(source.getSourceId()))
                 && (!hasSameOrigin(progress, source)
                         || (!progress.getSourceName().equals(source.getSourceName())
                                 && sourcesByName.containsKey(progress.getSourceName())));

@@ -268,6 +268,18 @@ class RepeatedTransferTest {
         }
     }
 
+    /** A restore gives another UIDVALIDITY to an INBOX or Junk that was unused at the backup. */
+    @Test
+    void importContinuesAFormerlyEmptyFolderUnderAnotherUidValidity() throws Exception {
+        writeFolder(".Junk", "V8", 0);
+        importMaildir();
+        writeFolder(".Junk", "V9", 1);
+
+        assertThat(importMaildir().messageCount()).isOne();
+        assertThat(importMaildir().messageCount()).isZero();
+        assertThat(runCommand("STATUS Junk (MESSAGES UIDVALIDITY)")).contains("(MESSAGES 1 UIDVALIDITY 9)");
+    }
+
     @Test
     void importAfterAnUpgradeRecordsTheGuid() throws Exception {
         runCommand("CREATE Work");
