@@ -6,10 +6,14 @@
 
 **Cause.** Any node that held data was a sufficient witness.
 
-**Fix.** The command succeeds only if at least as many nodes answer as are silent. It still stores the declaration, so that a minority of survivors can declare the others one by one. The simulated operator no longer repeats confirmed declarations.
+**Fix.** The command succeeds only if more nodes with data answer than other nodes are silent. It still stores the declaration, so that a minority of survivors can declare the others one by one. The simulated operator no longer repeats confirmed declarations.
+A commit of the map group cannot be required, because that group may be waiting for the lost node.
 
-A commit of the map group cannot be required, because that group may be waiting for the lost node. A tie must succeed, because the sole survivor of three nodes sees one. A node that is isolated with a map of three nodes sees exactly the same, so its declaration can still vanish if it never reconnects.
+**Wrong guess.** The first fix let a tie succeed, because the sole survivor of three nodes sees one. An isolated node of three sees the same, so its
+declaration still vanished. The survivor needs no tie: its first declaration is stored, and the second leaves no node silent and confirms both.
+
+An operator who declares every other node lost through an isolated one still gets a confirmation. That node cannot tell a false declaration from a true one.
 
 **Test.** `IsolatedNodeTest`.
 
-**Cost.** When most nodes are gone, the first declarations exit with an error although they are stored.
+**Cost.** When half of the remaining nodes or more are gone, the first declarations exit with an error although they are stored.

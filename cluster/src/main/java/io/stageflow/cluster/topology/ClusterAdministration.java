@@ -165,8 +165,9 @@ public final class ClusterAdministration {
 
     /**
      * Declares that the node's data is gone for good, so that nobody waits for it (I11). This cannot be undone, and is
-     * refused while the node answers. It works without the map group. It is stored but not confirmed while most other
-     * nodes are silent, because those could remove the witnesses without learning of it.
+     * refused while the node answers. It works without the map group. It is stored but not confirmed unless more nodes
+     * with data answer than nodes are silent, because the silent ones could remove the witnesses without learning of
+     * it.
      */
     public CompletableFuture<ClusterMap> declareLost(int nodeId) {
         return runOnEventLoop(() -> healthProbe
@@ -197,10 +198,12 @@ public final class ClusterAdministration {
         List<Integer> silentNodeIds = map.nodes().keySet().stream()
                 .filter(nodeId -> !map.isLost(nodeId) && !answeringNodeIds.contains(nodeId))
                 .toList();
-        if (silentNodeIds.size() > answeringNodeIds.size()) {
+        if (!silentNodeIds.isEmpty()
+                && silentNodeIds.size()
+                        >= answeringNodeIds.stream().filter(map::holdsData).count()) {
             throw new UnavailableException(
                     ("the loss of nodeId=%d is stored but not confirmed, because the nodes %s do not answer;"
-                                    + " repeat the command through one of them, or after declaring them lost too")
+                                    + " repeat the command through one of them, or declare them lost too if their data is gone")
                             .formatted(lostNodeId, silentNodeIds));
         }
         return map;

@@ -34,13 +34,52 @@ class IsolatedNodeTest {
     }
 
     @Test
+    void isolatedNodeOfThreeConfirmsNoDeclaration() {
+        LogCluster cluster = new LogCluster(1, 3);
+        cluster.machines.getMachine(2).cutPower();
+        cluster.machines.getNetwork().setNodeIsolated(1, true);
+        cluster.clientNodeId = 1;
+        assertUnconfirmed(cluster, 2);
+
+        cluster.machines.getMachine(1).cutPower();
+        cluster.clientNodeId = 0;
+        assertUnconfirmed(cluster, 1);
+        cluster.declareLost(2);
+
+        cluster.waitUntil(() -> cluster.findFailure(
+                        node -> node.getKeyedClient().runQuery("a", new byte[0]))
+                .isEmpty());
+    }
+
+    @Test
+    void halfOfTheRemainingNodesConfirmsOnlyAfterThePartitionEnds() {
+        LogCluster cluster = new LogCluster(1, 5);
+        cluster.machines.getMachine(4).cutPower();
+        List.of(2, 3).forEach(nodeId -> cluster.machines.getNetwork().setNodeIsolated(nodeId, true));
+        assertUnconfirmed(cluster, 4);
+
+        cluster.machines.getNetwork().clearFaults();
+        cluster.declareLost(4);
+
+        assertThat(cluster.machines.getNode(2).getMembership().getMap().isLost(4))
+                .isTrue();
+    }
+
+    private static void assertUnconfirmed(LogCluster cluster, int lostNodeId) {
+        assertThat(cluster.findFailure(node -> node.getAdministration().declareLost(lostNodeId)))
+                .as("failure of the declaration for nodeId=%d", lostNodeId)
+                .hasValueSatisfying(failure -> assertThat(failure).hasMessageContaining("stored but not confirmed"));
+    }
+
+    @Test
     void minorityOfSurvivorsConfirmsOnceTheOthersAreDeclaredLost() {
         LogCluster cluster = new LogCluster(1, 4);
         List.of(1, 2, 3).forEach(nodeId -> cluster.machines.getMachine(nodeId).cutPower());
 
         assertThat(cluster.findFailure(node -> node.getAdministration().declareLost(1)))
                 .hasValueSatisfying(failure -> assertThat(failure).hasMessageContaining("stored but not confirmed"));
-        cluster.declareLost(2);
+        assertUnconfirmed(cluster, 2);
+        cluster.declareLost(3);
 
         assertThat(cluster.machines.getNode(0).getMembership().getMap().isLost(1))
                 .isTrue();
