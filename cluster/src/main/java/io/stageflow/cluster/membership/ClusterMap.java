@@ -20,6 +20,7 @@ import java.util.TreeMap;
  * @param removedAddresses the last address of each former node, by node id in ascending order; ids are never reused
  * @param creationId distinguishes clusters that were created with the same configuration
  * @param formatVersion the {@linkplain FormatVersions formats} that every node reads; it never decreases
+ * @param revocations by the id of a former node
  */
 public record ClusterMap(
         long epoch,
@@ -30,7 +31,8 @@ public record ClusterMap(
         Map<Integer, String> removedAddresses,
         long creationId,
         Partitioning partitioning,
-        int formatVersion) {
+        int formatVersion,
+        Map<Integer, Revocation> revocations) {
     /** The id of the Raft group that stores the map. The group id of a partition is its partition id. */
     public static final int MAP_GROUP_ID = -1;
 
@@ -49,7 +51,8 @@ public record ClusterMap(
                 Map.of(),
                 0,
                 new Partitioning(partitionCopysetIds.size(), partitionCopysetIds.size(), List.of()),
-                FormatVersions.NEWEST);
+                FormatVersions.NEWEST,
+                Map.of());
     }
 
     /** Whether {@code nodeId} has a slot, or had one that is still being copied. */
@@ -71,7 +74,8 @@ public record ClusterMap(
                 Collections.unmodifiableMap(sortedAddresses),
                 creationId,
                 partitioning,
-                formatVersion);
+                formatVersion,
+                revocations);
     }
 
     public Set<Integer> removedNodeIds() {
@@ -117,7 +121,8 @@ public record ClusterMap(
                 removedAddresses,
                 creationId,
                 partitioning,
-                formatVersion);
+                formatVersion,
+                revocations);
     }
 
     /** Returns a copy in which {@code copyset} replaces the copyset with its id. */
@@ -133,7 +138,8 @@ public record ClusterMap(
                 removedAddresses,
                 creationId,
                 partitioning,
-                formatVersion);
+                formatVersion,
+                revocations);
     }
 
     public ClusterMap withPartitions(
@@ -147,7 +153,8 @@ public record ClusterMap(
                 removedAddresses,
                 creationId,
                 new Partitioning(partitioning.rootCount(), newCopysetIds.size(), pendingIds),
-                formatVersion);
+                formatVersion,
+                revocations);
     }
 
     public ClusterMap withFormatVersion(int version) {
@@ -160,7 +167,24 @@ public record ClusterMap(
                 removedAddresses,
                 creationId,
                 partitioning,
-                version);
+                version,
+                revocations);
+    }
+
+    public ClusterMap withRevocation(int nodeId, Revocation revocation) {
+        Map<Integer, Revocation> sortedRevocations = new TreeMap<>(revocations);
+        sortedRevocations.putIfAbsent(nodeId, revocation);
+        return new ClusterMap(
+                epoch,
+                nodes,
+                copysets,
+                partitionCopysetIds,
+                mapCopysetId,
+                removedAddresses,
+                creationId,
+                partitioning,
+                formatVersion,
+                Collections.unmodifiableMap(sortedRevocations));
     }
 
     public int getPartitionCount() {

@@ -3,6 +3,7 @@ package io.stageflow.cluster.membership;
 import io.stageflow.cluster.membership.proto.CopysetRecord;
 import io.stageflow.cluster.membership.proto.MapRecord;
 import io.stageflow.cluster.membership.proto.NodeRecord;
+import io.stageflow.cluster.membership.proto.RevocationRecord;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +35,13 @@ public final class MapCodec {
                     .setState(NodeRecord.State.valueOf(node.state().name())));
         }
         map.copysets().forEach(copyset -> record.addCopysets(encodeCopyset(copyset)));
+        map.revocations()
+                .forEach((nodeId, revocation) -> record.putRevocations(
+                        nodeId,
+                        RevocationRecord.newBuilder()
+                                .setTokenDigest(revocation.tokenDigest())
+                                .setEpochSeconds(revocation.epochSeconds())
+                                .build()));
         return record.build();
     }
 
@@ -58,6 +66,10 @@ public final class MapCodec {
                     record.getRemovedNodeIds(index),
                     index < record.getRemovedAddressesCount() ? record.getRemovedAddresses(index) : "");
         }
+        Map<Integer, Revocation> revocations = new TreeMap<>();
+        record.getRevocationsMap()
+                .forEach((nodeId, revocation) -> revocations.put(
+                        nodeId, new Revocation(revocation.getTokenDigest(), revocation.getEpochSeconds())));
         int partitionCount = record.getPartitionCopysetIdsCount();
         return new ClusterMap(
                 record.getEpoch(),
@@ -71,7 +83,8 @@ public final class MapCodec {
                         record.getRootPartitionCount() == 0 ? partitionCount : record.getRootPartitionCount(),
                         partitionCount,
                         record.getPendingPartitionIdsList()),
-                record.getFormatVersion());
+                record.getFormatVersion(),
+                Collections.unmodifiableMap(revocations));
     }
 
     private static CopysetRecord encodeCopyset(Copyset copyset) {

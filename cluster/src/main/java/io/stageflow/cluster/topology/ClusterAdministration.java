@@ -6,6 +6,7 @@ import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.membership.Placement;
+import io.stageflow.cluster.membership.Revocation;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.graph.UnavailableException;
@@ -18,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's changes to the cluster map, and the automatic movement of slots that follows them.
@@ -152,6 +154,11 @@ public final class ClusterAdministration {
 
     /** Removes a node that is drained, or lost and replaced. Its process stops when it learns of this. */
     public CompletableFuture<ClusterMap> removeNode(int nodeId) {
+        return removeNode(nodeId, null);
+    }
+
+    /** Also records {@code revocation}, unless a node of the previous release could drop it from the map. */
+    public CompletableFuture<ClusterMap> removeNode(int nodeId, @Nullable Revocation revocation) {
         return runOnEventLoop(() -> mapGroup.changeMap(map -> {
             checkAllowed(
                     map.removedNodeIds().contains(nodeId) || map.getNode(nodeId).state() != NodeInfo.State.ACTIVE,
@@ -159,7 +166,9 @@ public final class ClusterAdministration {
             checkAllowed(
                     !map.holdsData(nodeId),
                     "the slots of nodeId=%d are not yet copied to other nodes".formatted(nodeId));
-            return map.withoutNode(nodeId);
+            return revocation == null || map.formatVersion() < FormatVersions.FORMAT_2
+                    ? map.withoutNode(nodeId)
+                    : map.withoutNode(nodeId).withRevocation(nodeId, revocation);
         }));
     }
 

@@ -22,6 +22,7 @@ import io.netty.handler.timeout.WriteTimeoutHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.Map;
@@ -70,6 +71,13 @@ final class AdminProxy implements AutoCloseable {
     /** {@code proxyAddress} is the remote address of an authorized request, as the HTTP server sees it. */
     void authorizeConnection(SocketAddress proxyAddress) {
         Optional.ofNullable(clientsByProxyAddress.get(proxyAddress)).ifPresent(connectionLimit::authorizeConnection);
+    }
+
+    /** Returns the address of the client behind {@code proxyAddress}, or empty if its connection has closed. */
+    Optional<InetAddress> findClientAddress(SocketAddress proxyAddress) {
+        return Optional.ofNullable(clientsByProxyAddress.get(proxyAddress))
+                .map(client -> (InetSocketAddress) client.remoteAddress())
+                .map(InetSocketAddress::getAddress);
     }
 
     @Override

@@ -24,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +44,12 @@ public final class AdminServer implements AutoCloseable {
     /** Produces the body of the response from that of the request. */
     public interface BinaryHandler {
         byte[] handleRequest(InputStream request) throws Exception;
+    }
+
+    /** Decides on a request that has the admin token. */
+    public interface ClientCheck {
+        /** Returns why the request is refused, or empty if it may run. */
+        Optional<String> findRefusal(HttpExchange exchange, InetAddress clientAddress);
     }
 
     /** A complete HTTP response. */
@@ -77,6 +84,7 @@ public final class AdminServer implements AutoCloseable {
     private final Set<String> uploadRoutes = ConcurrentHashMap.newKeySet();
     private final RequestThreads requestThreads = new RequestThreads();
     private volatile @Nullable Handler defaultHandler;
+    private volatile ClientCheck clientCheck = (_, _) -> Optional.empty();
     private @Nullable HttpServer runningServer;
     private volatile @Nullable AdminProxy runningProxy;
 
@@ -106,6 +114,10 @@ public final class AdminServer implements AutoCloseable {
     /** Sets the handler of requests that match no route. */
     public void setDefaultRoute(Handler handler) {
         defaultHandler = protectHandler(handler);
+    }
+
+    public void setClientCheck(ClientCheck clientCheck) {
+        this.clientCheck = clientCheck;
     }
 
     private Handler protectHandler(Handler handler) {
@@ -190,7 +202,12 @@ public final class AdminServer implements AutoCloseable {
             if (BearerToken.matchesHeader(credentials.get().getAdminToken(), header)
                     || (RELOAD_PATHS.contains(exchange.getRequestURI().getPath())
                             && credentials.get().matchesTokenFile(header))) {
-                return null;
+                return Objects.requireNonNull(runningProxy)
+                        .findClientAddress(exchange.getRemoteAddress())
+                        .map(clientAddress -> clientCheck.findRefusal(exchange, clientAddress))
+                        .orElse(Optional.of("the client's connection to the admin port is closed"))
+                        .map(reason -> Response.createError(403, reason))
+                        .orElse(null);
             }
             exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
             return Response.createError(401, "the admin token is missing or wrong");

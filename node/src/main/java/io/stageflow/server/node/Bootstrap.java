@@ -13,12 +13,15 @@ import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
+import io.stageflow.server.tls.NodeCredentials;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -55,17 +58,19 @@ public final class Bootstrap {
         List<URI> shuffledSeeds = new ArrayList<>(seeds);
         Collections.shuffle(shuffledSeeds);
         try (AdminClient client = new AdminClient(shuffledSeeds, credentialsDirectory)) {
-            return MapCodec.decodeMap(MapRecord.parseFrom(client.sendRequest(
-                    "POST",
-                    "/nodes/join",
-                    Map.of("cluster_id", clusterId, "node", Json.MAPPER.writeValueAsString(node)),
-                    byte[].class)));
+            Map<String, String> parameters =
+                    new HashMap<>(Map.of("cluster_id", clusterId, "node", Json.MAPPER.writeValueAsString(node)));
+            if (credentialsDirectory != null) {
+                parameters.put("certificate", NodeCredentials.encodeCertificate(credentialsDirectory));
+            }
+            return MapCodec.decodeMap(
+                    MapRecord.parseFrom(client.sendRequest("POST", ControlRoutes.JOIN_PATH, parameters, byte[].class)));
         } catch (UserError error) {
             String message = "cannot join through seeds=%s: %s".formatted(seeds, error.getMessage());
             throw error.isTemporary()
                     ? new UnavailableException(message)
                     : new IllegalArgumentException(message, error);
-        } catch (IOException | InterruptedException failure) {
+        } catch (IOException | InterruptedException | CertificateException failure) {
             throw new CompletionException(failure);
         }
     }

@@ -6,6 +6,7 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.MapCodec;
 import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.cluster.membership.Revocation;
 import io.stageflow.cluster.partition.PartitionClient;
 import io.stageflow.cluster.topology.ClusterAdministration;
 import io.stageflow.server.admin.AdminServer;
@@ -13,16 +14,21 @@ import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
+import io.stageflow.server.tls.NodeCredentials;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The routes of the admin API that change the cluster's membership or reload files. */
 public final class ControlRoutes {
+    static final String JOIN_PATH = "/nodes/join";
+
     private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
@@ -50,6 +56,10 @@ public final class ControlRoutes {
 
     void addRoutes(Settings settings) {
         AdminServer server = services.adminServer();
+        Supplier<NodeCredentials> credentials = nodeSettings.credentials();
+        if (credentials != null) {
+            server.setClientCheck(new RemovedHostCheck(clusterNode.getMembership()::getMap, credentials));
+        }
         addMapRoute("drain", node -> administration.drainNode(node.nodeId()));
         addMapRoute("undrain", node -> administration.undrainNode(node.nodeId()));
         addMapRoute("remove", this::removeNode);
@@ -60,7 +70,7 @@ public final class ControlRoutes {
                 "POST",
                 ClusterSize.CREATION_PATH,
                 _ -> ClusterSize.createResponse(clusterNode.getMembership().getMap()));
-        server.addRoute("POST", "/nodes/join", this::joinNode);
+        server.addRoute("POST", JOIN_PATH, this::joinNode);
         server.addRoute("GET", "/nodes/check-stop", exchange -> {
             int nodeId = getNodeParameter(exchange, services.operations()).nodeId();
             boolean keepsDisk = ("&" + exchange.getRequestURI().getRawQuery() + "&").contains("&keep_disk=true&");
@@ -106,7 +116,14 @@ public final class ControlRoutes {
             throw new UserError(
                     "nodeId=%d has not yet deleted its bodies; `node drain` waits for that".formatted(node.nodeId()));
         }
-        return administration.removeNode(node.nodeId());
+        Supplier<NodeCredentials> credentials = nodeSettings.credentials();
+        return administration.removeNode(
+                node.nodeId(),
+                credentials == null
+                        ? null
+                        : new Revocation(
+                                credentials.get().computeTokenDigest(),
+                                Instant.now().getEpochSecond()));
     }
 
     /** Returns false for a node that does not answer, which may never do so. */
@@ -147,12 +164,15 @@ public final class ControlRoutes {
                 AdminServer.getParameter(exchange, "node", value -> Bootstrap.parseNode(nodeId, value))));
     }
 
+    static NodeInfo getJoiningNode(HttpExchange exchange) {
+        return AdminServer.getParameter(exchange, "node", value -> Json.MAPPER.readValue(value, NodeInfo.class));
+    }
+
     private AdminServer.Response joinNode(HttpExchange exchange) {
         if (!AdminServer.getParameter(exchange, "cluster_id").equals(nodeSettings.clusterId())) {
             throw new UserError("the seed belongs to cluster_id=" + nodeSettings.clusterId());
         }
-        NodeInfo node =
-                AdminServer.getParameter(exchange, "node", value -> Json.MAPPER.readValue(value, NodeInfo.class));
+        NodeInfo node = getJoiningNode(exchange);
         return AdminServer.Response.createJson(
                 200, MapCodec.encodeMap(administration.joinNode(node).join()).toByteArray());
     }

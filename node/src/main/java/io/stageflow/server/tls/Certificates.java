@@ -50,6 +50,9 @@ import org.jspecify.annotations.Nullable;
 /** Creates P-256 keys and certificates as PEM files. */
 public final class Certificates {
     private static final Duration VALIDITY = Duration.ofDays(3650);
+    /** A certificate is valid from this long before it is issued. */
+    private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
+
     private static final String AUTHORITY_NAME = "CN=Stageflow cluster authority";
     private static final List<String> LOOPBACK_HOSTS = List.of("localhost", "127.0.0.1");
 
@@ -121,6 +124,11 @@ public final class Certificates {
         return key;
     }
 
+    /** Returns when {@code stageflow certificates} issued {@code certificate}, in whole seconds. */
+    public static Instant getIssueTime(X509Certificate certificate) {
+        return certificate.getNotBefore().toInstant().plus(CLOCK_SKEW_ALLOWANCE);
+    }
+
     /** Whether {@code authority} has signed {@code certificate}. */
     static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
         try {
@@ -154,7 +162,7 @@ public final class Certificates {
             KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"));
             KeyPair keyPair = generator.generateKeyPair();
-            Instant start = Instant.now().minus(Duration.ofDays(1));
+            Instant start = Instant.now().minus(CLOCK_SKEW_ALLOWANCE);
             var builder = new JcaX509v3CertificateBuilder(
                     new X500Name(authorityKey == null ? subject : AUTHORITY_NAME),
                     new BigInteger(127, new SecureRandom()),

@@ -7,14 +7,20 @@ import io.netty.handler.ssl.SslProvider;
 import io.stageflow.cluster.transport.TransportConfig;
 import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.UserError;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -42,9 +48,7 @@ public final class NodeCredentials {
         authorities = Certificates.readCertificates(directory.resolve(AUTHORITY_FILE));
         chain = Certificates.readCertificates(directory.resolve(CERTIFICATE_FILE));
         key = Certificates.readMatchingKey(directory.resolve(KEY_FILE), chain[0]);
-        if (Stream.of(chain)
-                .noneMatch(certificate -> Stream.of(authorities)
-                        .anyMatch(authority -> Certificates.isSignedBy(certificate, authority)))) {
+        if (Stream.of(chain).noneMatch(this::isSignedByAuthority)) {
             throw new IOException("no authority in file=%s has signed file=%s"
                     .formatted(directory.resolve(AUTHORITY_FILE), directory.resolve(CERTIFICATE_FILE)));
         }
@@ -106,6 +110,30 @@ public final class NodeCredentials {
 
     public String getAdminToken() {
         return adminToken;
+    }
+
+    /** Returns a value that changes with the admin token. It authorizes nothing. */
+    public long computeTokenDigest() {
+        return UUID.nameUUIDFromBytes(adminToken.getBytes(StandardCharsets.UTF_8))
+                .getLeastSignificantBits();
+    }
+
+    /** Returns the node's certificate for {@link #decodeTrustedCertificate}. */
+    public static String encodeCertificate(Path directory) throws IOException, CertificateException {
+        return Base64.getEncoder()
+                .encodeToString(Certificates.readCertificates(directory.resolve(CERTIFICATE_FILE))[0].getEncoded());
+    }
+
+    /** Returns empty if no authority of the cluster has signed the certificate. */
+    public Optional<X509Certificate> decodeTrustedCertificate(String encodedCertificate) throws CertificateException {
+        return Optional.of((X509Certificate) CertificateFactory.getInstance("X.509")
+                        .generateCertificate(
+                                new ByteArrayInputStream(Base64.getDecoder().decode(encodedCertificate))))
+                .filter(this::isSignedByAuthority);
+    }
+
+    private boolean isSignedByAuthority(X509Certificate certificate) {
+        return Stream.of(authorities).anyMatch(authority -> Certificates.isSignedBy(certificate, authority));
     }
 
     /** Whether the {@code Authorization} header has the token that the directory holds now. */
