@@ -264,9 +264,13 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 .toList();
     }
 
-    /** Announces that an operator is stopping this process, so that its end counts against no running item. */
+    /**
+     * Announces that an operator is stopping this process, so that its end counts against no running item, and its
+     * successor can prove that its Raft logs are current. The process must then exit.
+     */
     public CompletableFuture<Void> prepareStop() {
-        return CompletableFuture.allOf(attempts.withdrawAttempts(), executor.withdrawTakeoverAttempts());
+        return CompletableFuture.allOf(
+                attempts.withdrawAttempts(), executor.withdrawTakeoverAttempts(), groups.prepareStop());
     }
 
     public FailedItemClient getFailedItemClient() {

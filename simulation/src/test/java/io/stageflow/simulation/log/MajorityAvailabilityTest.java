@@ -2,6 +2,7 @@ package io.stageflow.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.cluster.ClusterNode;
 import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
@@ -46,6 +47,25 @@ class MajorityAvailabilityTest {
         assertThat(listUnavailablePartitionIds(2))
                 .as("unavailable partitions after the restart")
                 .isEmpty();
+    }
+
+    @Test
+    void partitionsAnswerAfterCleanRestartsWhileAnotherMemberIsDown() {
+        cluster.sendRequests(1, List.of("a"), 20, 1000);
+        var elements = cluster.awaitElements("a", 20);
+        cluster.machines.getMachine(0).kill();
+        cluster.simulation.advanceTime(Duration.ofSeconds(5));
+
+        for (int nodeId : List.of(1, 2)) {
+            cluster.simulation.awaitResult(cluster.startCall(nodeId, ClusterNode::prepareStop));
+            cluster.machines.getMachine(nodeId).cutPower();
+            cluster.machines.getMachine(nodeId).start();
+            cluster.simulation.advanceTime(Duration.ofSeconds(5));
+
+            assertThat(listUnavailablePartitionIds(1)).isEmpty();
+            assertThat(listUnavailablePartitionIds(2)).isEmpty();
+            cluster.assertReadable(elements);
+        }
     }
 
     private List<Integer> listUnavailablePartitionIds(int clientNodeId) {

@@ -5,11 +5,14 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.raft.RaftMethods;
 import io.stageflow.cluster.raft.group.RaftContext;
+import io.stageflow.cluster.raft.proto.FinalReport;
 import io.stageflow.cluster.raft.proto.GroupMembers;
+import io.stageflow.cluster.raft.proto.GroupRequest;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.LossSuspicion;
 import io.stageflow.cluster.raft.proto.ReplicaReport;
 import io.stageflow.cluster.raft.wal.GroupLog;
+import io.stageflow.cluster.rpc.Packet;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -46,10 +49,18 @@ public final class RecoveryProbe {
     private @Nullable LogPosition suspectedMark;
 
     private int tickCount;
+    private boolean isFirstProbe;
 
     public RecoveryProbe(RaftContext context, int groupId) {
         this.context = context;
         this.groupId = groupId;
+    }
+
+    /** Creates the probe of a replica that has not taken part in its group since it was opened. */
+    public static RecoveryProbe createFirstProbe(RaftContext context, int groupId) {
+        RecoveryProbe probe = new RecoveryProbe(context, groupId);
+        probe.isFirstProbe = true;
+        return probe;
     }
 
     /**
@@ -125,7 +136,27 @@ public final class RecoveryProbe {
             // The group may still be on the nodes of an earlier map, and must not be created twice.
             nodeIds.addAll(map.nodes().keySet());
         }
-        return nodeIds.stream().filter(isAwaited).toList();
+        List<Integer> awaitedIds = nodeIds.stream().filter(isAwaited).toList();
+        return awaitedIds.size() == 1 && canOmitReport(awaitedIds.getFirst()) ? List.of() : awaitedIds;
+    }
+
+    /** Whether this replica has provably forgotten no promise, so that the silent member has none to report. */
+    private boolean canOmitReport(int silentId) {
+        return isFirstProbe
+                && context.membership.isSuspected(silentId)
+                && reports.values().stream().anyMatch(this::confirmsOwnLog)
+                && getLossSuspicion() == LossSuspicion.NO_LOSS;
+    }
+
+    /** Whether the log is as the previous process left it. In another epoch, the witness may have missed a process. */
+    private boolean confirmsOwnLog(ReplicaReport witnessReport) {
+        FinalReport predecessor = witnessReport.getPredecessor();
+        ReplicaReport ownReport = getReport(context.nodeId);
+        return witnessReport.hasPredecessor()
+                && predecessor.getMapEpoch() == witnessReport.getMapEpoch()
+                && predecessor.getMapEpoch() == ownReport.getMapEpoch()
+                && predecessor.getTerm() == ownReport.getTerm()
+                && predecessor.getLast().equals(ownReport.getLast());
     }
 
     public List<ByteString> listMemberCodes() {
@@ -274,9 +305,13 @@ public final class RecoveryProbe {
 
     private void requestReport(int nodeId) {
         Map<Integer, ReplicaReport> reportsAtRequest = reports;
+        GroupRequest request = GroupRequest.newBuilder()
+                .setGroupId(groupId)
+                .setIncarnation(context.membership.getIncarnation())
+                .build();
         Futures.handleResult(
                 context.environment,
-                context.rpc.call(nodeId, RaftMethods.PROBE, RaftMethods.createRequest(groupId, List.of()), TIMEOUT),
+                context.rpc.call(nodeId, RaftMethods.PROBE, Packet.of(request), TIMEOUT),
                 response -> reportsAtRequest.put(nodeId, response.message()),
                 _ -> {});
     }

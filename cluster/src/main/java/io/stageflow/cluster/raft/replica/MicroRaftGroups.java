@@ -53,6 +53,7 @@ public final class MicroRaftGroups implements RaftGroups {
     private final StateSender stateSender;
     private final LeadershipBalancer balancer;
     private final MembersFlusher membersFlusher;
+    private final FinalReports finalReports;
     private final FollowerBudget followerBudget;
     private final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
     private List<Integer> partnerIds = List.of();
@@ -74,6 +75,7 @@ public final class MicroRaftGroups implements RaftGroups {
         this.balancer = new LeadershipBalancer(context);
         this.followerBudget = context.followerBudget;
         this.membersFlusher = new MembersFlusher(context);
+        this.finalReports = new FinalReports(context, replicas);
         Metrics metrics = environment.getMetrics();
         for (ReplicaStatus.Phase phase : ReplicaStatus.Phase.values()) {
             metrics.registerGauge(
@@ -108,12 +110,17 @@ public final class MicroRaftGroups implements RaftGroups {
         }
         Rpc rpc = context.rpc;
         rpc.registerListener(RaftMethods.MESSAGES, (senderId, request) -> handleMessages(senderId, request.message()));
-        new GroupRequestHandler(context, wal, replicas, stateSender).registerHandlers();
+        new GroupRequestHandler(context, wal, replicas, stateSender, finalReports).registerHandlers();
         rpc.addDisconnectListener(nodeId -> replicas.values().forEach(replica -> replica.onDisconnect(nodeId)));
         context.membership.registerHeartbeatExtension(Membership.HeartbeatTopic.RAFT, new Heartbeats());
         context.membership.addMapListener(this::updateMap);
         lastTickNanos = context.environment.getEventLoop().getNanoTime();
         context.environment.getEventLoop().scheduleRepeatedly(RaftContext.TICK_INTERVAL, this::onTick);
+    }
+
+    /** Called before the process exits, so that its successor need not await a member that is down. Never fails. */
+    public CompletableFuture<Void> prepareStop() {
+        return finalReports.sendReports();
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.stageflow.cluster.raft.group.RaftContext;
 import io.stageflow.cluster.raft.group.VoteRestriction;
 import io.stageflow.cluster.raft.proto.AppendEntries;
 import io.stageflow.cluster.raft.proto.AppliedState;
+import io.stageflow.cluster.raft.proto.FinalReport;
 import io.stageflow.cluster.raft.proto.GroupMembers;
 import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.LogPosition;
@@ -27,6 +28,7 @@ import io.stageflow.cluster.raft.wal.WriteAheadLog;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +56,7 @@ final class Replica {
     private @Nullable String incompatibility;
     private boolean isRestarting;
     private boolean isRemoved;
+    private boolean isStopped;
     private boolean areMembersUnflushed;
     private boolean hasRecoveredMembers;
     /** A transfer leaves a partial copy or the old state behind, also in an earlier process. */
@@ -67,7 +70,7 @@ final class Replica {
         this.state = new GroupState(groupId, context.environment.getKeyValueStore(), stateMachine);
         this.log = new GroupLog(groupId, wal, state);
         this.checksums = new ChecksumComparison(groupId, state);
-        this.probe = new RecoveryProbe(context, groupId);
+        this.probe = RecoveryProbe.createFirstProbe(context, groupId);
     }
 
     @Nullable
@@ -208,9 +211,32 @@ final class Replica {
                 .setHighWaterMark(context.highWaterMarks.getMark(groupId))
                 .setCommittedMark(context.highWaterMarks.getCommittedMark(groupId))
                 .setHasRecoveredMembers(hasRecoveredMembers)
-                .setIsLogComplete(restriction.allowsVoteFor(log.getLastPosition())
-                        && restriction.getLossSuspicion() == LossSuspicion.NO_LOSS)
+                .setIsLogComplete(isLogComplete())
                 .build();
+    }
+
+    private boolean isLogComplete() {
+        return restriction.allowsVoteFor(log.getLastPosition())
+                && restriction.getLossSuspicion() == LossSuspicion.NO_LOSS;
+    }
+
+    /** Whether the term and the log cover every vote and acknowledgment of this node, also of its earlier processes. */
+    boolean canCreateFinalReport() {
+        return member != null && member.getStopCause() == null && receiver == null && !isRestarting && isLogComplete();
+    }
+
+    /** Ends this process's participation in the group, and completes when the reported state is durable. */
+    CompletableFuture<FinalReport> stopPermanently() {
+        isStopped = true;
+        stopMember();
+        FinalReport report = FinalReport.newBuilder()
+                .setMapEpoch(context.membership.getMap().epoch())
+                .setTerm(log.getCurrentTerm())
+                .setLast(log.getLastPosition())
+                .build();
+        CompletableFuture<FinalReport> durableReport = new CompletableFuture<>();
+        log.runWhenDurable(() -> durableReport.complete(report));
+        return durableReport;
     }
 
     ReplicaStatus getStatus() {
@@ -241,6 +267,9 @@ final class Replica {
     }
 
     void onTick(boolean isLogFailing) {
+        if (isStopped) {
+            return;
+        }
         Leadership leadership = getLeadership();
         checksums.onTick(leadership == null ? List.of() : leadership.listFollowerIds());
         if (leadership != null) {

@@ -1,0 +1,43 @@
+# A restart while a partner is down makes mailboxes unavailable (KB19, partly fixed)
+
+**Found by** the fault check on real processes. Member A is down, B restarts and C keeps running. Their partitions waited for A.
+
+**Cause.** B cannot tell whether its disk was rolled back, and only A may know what B has promised (I11).
+
+## Fix, for a stop by SIGTERM
+
+B's old process knows its promises too. It stops its replica, and leaves the synced term and last position in the memory of C (`FinalReports`).
+B's next process omits A's report if its disk has exactly that state. The report is current because:
+
+1. It has one holder per group. Every later process of B probes C before it takes part, since it needs this report or both members' answers.
+2. C gives it only to the first process that probes, and deletes it when another does.
+3. C registers the old process before that sends the report, so a delayed frame cannot revive it.
+4. It is valid in one map epoch, so C has been a member all along.
+
+It is sent only at format 2, and only while A is suspected, so other restarts are unchanged.
+
+**Tests.** `MajorityAvailabilityTest.partitionsAnswerAfterCleanRestartsWhileAnotherMemberIsDown` and `CleanRestartTest`.
+
+**Cost.** Two requests and one fsync during such a stop. Commands for those partitions fail from the signal on, instead of from the exit.
+
+## Attempts that the simulation refuted
+
+| Attempt | Result in `CleanRestartTest` |
+|---|---|
+| Trust any running member with a complete log, also after a crash | Acknowledged operations were lost in `diskOfAnEarlierCleanStopAwaitsBothMembers` and in 2 of 10 random seeds |
+| Let every later process use the record of a clean stop, as a marker file would | Lost in the same directed test: a snapshot of a stopped node holds the marker too |
+
+## What stays open
+
+**A crash of B.** C last heard from B at time T, and from A before that.
+
+1. After T, A and B reach each other but not C. They elect A and commit an entry. Both lose power, and B's disk returns to its state at T.
+2. A was down all along, and B was idle until it lost power.
+
+B's disk and everything that C has received are the same in both. The first has one lost disk, so the entry must survive, and only A has it.
+B and C must therefore wait in both. A bound on the time between T and the crash would make safety depend on clocks. B could instead promise C, once A is
+silent, to join no majority without C. That trades this outage for another: if a paused A resumes and C dies, two members that never restarted would have to wait.
+
+**New bodies.** B's message log still awaits A, so three nodes accept no mail meanwhile. The same kind of proof would have to cover fences, the index and every unfinished record. It was not built.
+
+**A partner that cannot write** sends heartbeats, so it is not suspected, and B waits for it as before.
