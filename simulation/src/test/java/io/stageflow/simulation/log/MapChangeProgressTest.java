@@ -93,6 +93,27 @@ class MapChangeProgressTest {
                 .isEmpty();
     }
 
+    @Test
+    void stoppedNodeDelaysNoSplitOfOtherCopysets() {
+        LogCluster cluster = new LogCluster(1, 5);
+        int stoppedId = 4;
+        cluster.machines
+                .listRunningNodes()
+                .forEach(node -> node.getAdministration().setMinPartitionsPerNode(4));
+        cluster.simulation.runUntil(
+                () -> cluster.machines.sumMetric("membership_pending_partitions") > 0, LogCluster.TIMEOUT);
+        cluster.machines.getMachine(stoppedId).cutPower();
+
+        cluster.simulation.advanceTime(Duration.ofSeconds(20));
+
+        ClusterMap map = getMap(cluster);
+        assertThat(IntStream.range(cluster.initialMap.getPartitionCount(), map.getPartitionCount())
+                        .filter(childId -> !map.getGroupCopyset(childId).holdsData(stoppedId)))
+                .as("children without a replica on the stopped node")
+                .isNotEmpty()
+                .noneMatch(childId -> map.partitioning().pendingIds().contains(childId));
+    }
+
     private static ClusterMap getMap(LogCluster cluster) {
         return cluster.machines.getNode(cluster.clientNodeId).getMembership().getMap();
     }

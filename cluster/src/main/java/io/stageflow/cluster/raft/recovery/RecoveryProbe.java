@@ -132,12 +132,22 @@ public final class RecoveryProbe {
         ClusterMap map = context.membership.getMap();
         if (findBestNodeId().isEmpty()
                 && map.epoch() > INITIAL_MAP_EPOCH
+                && !isConfinedToCopyset(map)
                 && nodeIds.stream().noneMatch(isAwaited)) {
             // The group may still be on the nodes of an earlier map, and must not be created twice.
             nodeIds.addAll(map.nodes().keySet());
         }
         List<Integer> awaitedIds = nodeIds.stream().filter(isAwaited).toList();
         return awaitedIds.size() == 1 && canOmitReport(awaitedIds.getFirst()) ? List.of() : awaitedIds;
+    }
+
+    /**
+     * Whether the group is a pending child that no node outside its copyset can have. A slot moves only while the other
+     * members have the group, and the move ends only when the target has it.
+     */
+    private boolean isConfinedToCopyset(ClusterMap map) {
+        return map.partitioning().pendingIds().contains(groupId)
+                && map.getGroupCopyset(groupId).isSettled(map);
     }
 
     /** Whether this replica has provably forgotten no promise, so that the silent member has none to report. */
