@@ -6,6 +6,7 @@ import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,16 @@ class SlotMoveTest {
         cluster.declareLost(memberIds.getLast());
         cluster.waitUntil(() -> !isSourceNeeded());
         cluster.assertReadable(elements);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB27", message = "move after a restart of its source")
+    void moveEndsAfterARestartOfTheSource() {
+        cluster.machines.getMachine(SOURCE_ID).kill();
+        cluster.machines.getMachine(SOURCE_ID).start();
+        cluster.simulation.advanceTime(Duration.ofSeconds(20));
+
+        assertThat(isSourceNeeded()).as("move after a restart of its source").isFalse();
     }
 
     /** Once this is false, no read of the copyset asks the source. */
