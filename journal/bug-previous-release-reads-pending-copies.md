@@ -16,5 +16,7 @@ release shows a `PendingCopy` without making it permanent. It ignores every othe
 
 **Cost.** The fixes of stage version 3 start when the last node is upgraded. A node that is down delays them until it returns or is declared lost.
 
-**Not covered**, from reading. A partition whose first term begins in a mixed cluster takes the oldest version of its own members. That needs
-a cluster that is created with mixed releases, or the loss of a partition's state on all members during the upgrade.
+**The same mistake at a partition's first term**, found by reading. It took the oldest version of the partition's own members. That needs
+a cluster that is created with mixed releases, or the loss of a partition's state on all members during the upgrade. Below this build's format version, a group
+without entries now waits for the versions of all nodes that are not lost (`ClusterVersions`), and starts with the oldest.
+`StageVersionTest.startsAPartitionWithTheVersionOfAnOldNodeOutsideItsCopyset` shows it.

@@ -46,6 +46,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the keyed stages in a partition, and makes every operation idempotent. Its counters and listeners are owned by
@@ -61,6 +62,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
     private final Partitioning partitioning;
     private final ItemApplier applier;
     private final boolean isThreadSafe;
+    private @Nullable ClusterVersions clusterVersions;
     private long duplicateCount;
     private volatile long copyEpochMicros;
 
@@ -97,6 +99,15 @@ public final class KeyedStateMachine implements GroupStateMachine {
         this.copyEpochMicros = copyEpochMicros;
     }
 
+    void setClusterVersions(ClusterVersions clusterVersions) {
+        this.clusterVersions = clusterVersions;
+    }
+
+    @Override
+    public boolean canCreateGroup() {
+        return clusterVersions == null || clusterVersions.pollVersions();
+    }
+
     @Override
     public ByteString describeCode() {
         return MemberDescription.newBuilder()
@@ -112,8 +123,9 @@ public final class KeyedStateMachine implements GroupStateMachine {
                 .map(code -> Codec.<MemberDescription>decodeTrusted(MemberDescription::parseFrom, code.toByteArray()))
                 .toList();
         PartitionOperation.Builder operation = PartitionOperation.newBuilder()
-                .setInitialVersion(
-                        versions.selectInitialVersion(members.stream().map(MemberDescription::getVersion)));
+                .setInitialVersion(versions.selectInitialVersion(Stream.concat(
+                        members.stream().map(MemberDescription::getVersion),
+                        clusterVersions == null ? Stream.empty() : clusterVersions.streamVersions())));
         LongSummaryStatistics copyTimes = members.stream()
                 .mapToLong(MemberDescription::getCopyEpochMicros)
                 .filter(micros -> micros != 0)

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * event loop.
  */
 public final class VersionActivator {
-    private static final RpcMethod<Empty, GraphVersion> GET_VERSION =
+    static final RpcMethod<Empty, GraphVersion> GET_VERSION =
             new RpcMethod<>(91, "get-stage-version", Empty.parser(), GraphVersion.parser());
     private static final RpcMethod<Empty, GraphVersion> GET_VERSION_WITH_FIELDS =
             new RpcMethod<>(89, "get-stage-fields", Empty.parser(), GraphVersion.parser());
@@ -58,6 +58,7 @@ public final class VersionActivator {
         this.groups = groups;
         this.versions = stateMachine.versions;
         this.ownVersion = versions.ownVersion;
+        stateMachine.setClusterVersions(new ClusterVersions(environment, rpc, membership));
         rpc.registerHandler(GET_VERSION, (_, _) -> CompletableFuture.completedFuture(Packet.of(ownVersion)));
         rpc.registerHandler(
                 GET_VERSION_WITH_FIELDS,

@@ -37,6 +37,11 @@ public interface GroupStateMachine {
         return ByteString.EMPTY;
     }
 
+    /** Whether {@link #createTermOperation} can return the first operation of a group. Polled until it is true. */
+    default boolean canCreateGroup() {
+        return true;
+    }
+
     /**
      * Returns the operation with which this node starts each of its terms as leader, or no bytes for none. Members
      * compare checksums of their writes from the group's first such operation on.

@@ -41,7 +41,10 @@ final class LedgerCluster {
         this(SimulatedCluster.createMap(3), stages);
     }
 
-    /** Starts one node for each of {@code stages}. Further nodes of {@code map} stay down. */
+    /**
+     * Starts one node for each of {@code stages}. Further nodes of {@code map} run version 1, and stop before the
+     * format version can rise.
+     */
     LedgerCluster(ClusterMap map, LedgerStage... stages) {
         partitionId = map.findPartitionId(KEY);
         machines = new SimulatedCluster<>(1, map.nodes().size(), environment -> {
@@ -51,9 +54,12 @@ final class LedgerCluster {
         });
         simulation = machines.getSimulation();
         machines.listMachines().forEach(machine -> machine.setHaltHandler(haltCauses::add));
-        for (int nodeId = 0; nodeId < stages.length; nodeId++) {
-            installedStage = stages[nodeId];
+        for (int nodeId = 0; nodeId < map.nodes().size(); nodeId++) {
+            installedStage = nodeId < stages.length ? stages[nodeId] : new LedgerStage();
             machines.getMachine(nodeId).start();
+            if (nodeId >= stages.length) {
+                simulation.schedule(Duration.ofMillis(500), machines.getMachine(nodeId)::kill);
+            }
         }
         simulation.advanceTime(Duration.ofSeconds(5));
     }

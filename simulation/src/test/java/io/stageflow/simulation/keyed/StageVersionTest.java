@@ -57,6 +57,27 @@ class StageVersionTest {
     }
 
     @Test
+    void startsAPartitionWithTheVersionOfAnOldNodeOutsideItsCopyset() {
+        LedgerCluster mixedCluster = new LedgerCluster(
+                SimulatedCluster.createMap(4).withFormatVersion(FormatVersions.PARTITION_SPLITS),
+                new LedgerStage.WithFee(),
+                new LedgerStage.WithFee(),
+                new LedgerStage.WithFee());
+        int copysetId = SimulatedCluster.createMap(4).copysets().stream()
+                .filter(copyset -> !copyset.holdsData(3))
+                .findFirst()
+                .orElseThrow()
+                .copysetId();
+        assertThat(mixedCluster.machines.getNode(0).isCopysetComplete(copysetId))
+                .isTrue();
+
+        // The old stage is refused if any partition of the node has version 2.
+        mixedCluster.restartNode(0, new LedgerStage());
+
+        assertThat(mixedCluster.haltCauses).isEmpty();
+    }
+
+    @Test
     void allowsARollbackOnlyBeforeTheSwitch() {
         cluster.restartNode(0, new LedgerStage.WithFee());
         cluster.restartNode(0, new LedgerStage());

@@ -48,6 +48,7 @@ final class Replica {
     final GroupState state;
     private final RaftContext context;
     private final int groupId;
+    private final GroupStateMachine stateMachine;
     private final ChecksumComparison checksums;
     private VoteRestriction restriction = VoteRestriction.forbidAll();
     private @Nullable RecoveryProbe probe;
@@ -67,6 +68,7 @@ final class Replica {
     Replica(RaftContext context, int groupId, WriteAheadLog wal, GroupStateMachine stateMachine) {
         this.context = context;
         this.groupId = groupId;
+        this.stateMachine = stateMachine;
         this.state = new GroupState(groupId, context.environment.getKeyValueStore(), stateMachine);
         this.log = new GroupLog(groupId, wal, state);
         this.checksums = new ChecksumComparison(groupId, state);
@@ -320,7 +322,8 @@ final class Replica {
             if (++leaderlessTicks % REPROBE_INTERVAL_TICKS == 0 && needsProbe()) {
                 probe = new RecoveryProbe(context, groupId);
             }
-        } else if (probe.advance(createReport())) {
+        } else if (probe.advance(createReport())
+                && (probe.getBestPosition().getIndex() > 0 || stateMachine.canCreateGroup())) {
             completeProbe(probe);
             probe = null;
         }
