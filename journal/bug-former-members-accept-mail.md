@@ -14,5 +14,10 @@ they are replaced after T, and later restart from snapshots of T without a route
 frames are the same in both. They must accept mail in the first run, so they do in the second. An age limit for the stored map would
 make safety depend on clocks, and keep a cluster down after a long outage.
 
+**Checked again** by a second developer, on paper. No data that the removal writes can help, because the snapshots precede it. Neither can a fresh
+secret or certificate, because the founders verify only each other. The `origin` file reveals a copied directory but no volume snapshot, and a
+restart of all nodes on copies is a documented restore. A clean restart without a silent member does not widen the bug: it needs a report in
+the memory of a running member, for the same map epoch.
+
 **Rejected for larger clusters.** A starting node could await a majority of its map. That helps only while the old map has more
 unreachable nodes than returning ones, and it breaks the promise that progress needs only the copysets involved.
