@@ -38,6 +38,6 @@ B's disk and everything that C has received are the same in both. The first has 
 B and C must therefore wait in both. A bound on the time between T and the crash would make safety depend on clocks. B could instead promise C, once A is
 silent, to join no majority without C. That trades this outage for another: if a paused A resumes and C dies, two members that never restarted would have to wait.
 
-**New bodies.** B's message log still awaits A, so three nodes accept no mail meanwhile. The same kind of proof would have to cover fences, the index and every unfinished record. It was not built.
+**New bodies.** B's message log still awaits A, so three nodes accept no mail meanwhile, and B has no stream for IMAP changes. The same kind of proof would have to cover fences, the index and every unfinished record. It was not built.
 
 **A partner that cannot write** sends heartbeats, so it is not suspected, and B waits for it as before.
