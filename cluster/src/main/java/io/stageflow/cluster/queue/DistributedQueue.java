@@ -73,6 +73,9 @@ public final class DistributedQueue<I, O> {
         /** The attempts up to this batch number had started when the last failure or interruption was counted. */
         long countedBatchNumber;
 
+        int failedNodeId = -1;
+        boolean hasFailedOnSeveralNodes;
+        int runningCount;
         int unansweredCount;
         int lastNodeId = -1;
 
@@ -219,7 +222,7 @@ public final class DistributedQueue<I, O> {
         List<Task> tasks = pendingTasks;
         pendingTasks = new ArrayList<>();
         tasks.forEach(this::completeIfFinished);
-        tasks.removeIf(task -> task.output.isDone());
+        tasks.removeIf(task -> task.output.isDone() || task.failureCount >= MAX_FAILURE_COUNT);
         consumers.updateLocalReport(localConsumer.createReport());
         Map<Integer, Batch> batches = new TreeMap<>();
 
@@ -277,6 +280,7 @@ public final class DistributedQueue<I, O> {
         void addTask(Task task) {
             awaitedIndexes.set(tasks.size());
             tasks.add(task);
+            task.runningCount++;
             task.lastNodeId = consumer.nodeId;
             sizeBytes +=
                     task.content.tail().length + (long) task.content.chunks().size() * Body.CHUNK_SIZE_BYTES;
@@ -369,27 +373,34 @@ public final class DistributedQueue<I, O> {
         }
 
         /**
-         * Returns whether the task must take the fallback. One fault of an external service can end all hedged attempts
-         * of an item, so those that overlap count once.
+         * One fault of an external service can end all hedged attempts of an item, so those that overlap count once.
          */
-        private boolean countFailure(Task task, StageResult<O> result) {
+        private void countFailure(Task task, StageResult<O> result) {
             if (result instanceof StageResult.Unavailable<O>
                     || (vertex.stage().isBlocking() && batchNumber <= task.countedBatchNumber)) {
-                return false;
+                return;
             }
             task.countedBatchNumber = lastBatchNumber;
             if (result instanceof StageResult.Failed<O>) {
-                return ++task.failureCount >= MAX_FAILURE_COUNT;
-            }
-            if (task.interruptionCount == 0) {
+                task.hasFailedOnSeveralNodes |= task.failureCount++ > 0 && task.failedNodeId != consumer.nodeId;
+                task.failedNodeId = consumer.nodeId;
+            } else if (task.interruptionCount++ == 0) {
                 task.output.whenComplete((_, _) -> endInterruptedTask(task));
             }
-            return ++task.interruptionCount >= MAX_INTERRUPTION_COUNT;
+        }
+
+        /** The failures on one node may be those of its service, so the running attempts then decide. */
+        private boolean needsFallback(Task task) {
+            boolean awaitsAttempts =
+                    vertex.stage().isBlocking() && !task.hasFailedOnSeveralNodes && task.runningCount > 0;
+            return task.interruptionCount >= MAX_INTERRUPTION_COUNT
+                    || (task.failureCount >= MAX_FAILURE_COUNT && !awaitsAttempts);
         }
 
         private void handleResult(int taskIndex, StageResult<O> result) {
             scheduleDispatch(); // A consumer has room again.
             Task task = tasks.get(taskIndex);
+            task.runningCount--;
             boolean wasAwaited = awaitedIndexes.get(taskIndex);
             awaitedIndexes.clear(taskIndex);
             if (awaitedIndexes.isEmpty()) {
@@ -404,17 +415,22 @@ public final class DistributedQueue<I, O> {
             if (result instanceof StageResult.Completed<O>(O output)) {
                 outputListeners.forEach(listener -> listener.accept(task.input, output));
                 task.output.complete(output);
-            } else if (countFailure(task, result)) {
+                return;
+            }
+            countFailure(task, result);
+            if (needsFallback(task)) {
                 if (Long.bitCount(fallbackCount) <= 1) {
                     LOGGER.warn(
                             "An item takes the fallback of stage={} (earlier fallbackCount={}): {}",
                             vertex.name(),
                             fallbackCount,
-                            result instanceof StageResult.Failed<O>(String cause) ? cause : "it stops the service");
+                            result instanceof StageResult.Failed<O>(String cause)
+                                    ? cause
+                                    : "its service stopped or failed");
                 }
                 fallbackCount++;
                 completeWithFallback(task.output, task.input);
-            } else if (wasAwaited) {
+            } else if (wasAwaited && task.failureCount < MAX_FAILURE_COUNT) {
                 if (isRemote()) {
                     health.recordFailure(consumer.nodeId, Resource.STAGE);
                 }

@@ -98,6 +98,19 @@ class ServiceOutageTest {
         assertThat(crashCount).hasValue(3);
     }
 
+    @Test
+    void oneFailingServiceCausesNoFallbackWhileOthersAreSlow() {
+        cluster.work = (environment, _) -> {
+            if (environment.getNodeId() == 0) {
+                throw new IllegalStateException("the service cannot write its temporary file");
+            }
+            SimulatedProcess.blockTask(environment, Duration.ofSeconds(2).toNanos());
+        };
+        sendRequests();
+        cluster.awaitItemCount(REQUEST_IDS.size());
+        assertThat(cluster.appliedItems).containsExactlyInAnyOrderElementsOf(REQUEST_IDS);
+    }
+
     private void sendRequests() {
         REQUEST_IDS.forEach(requestId -> cluster.sendRequest(cluster.openSession(requestId % 3), requestId));
     }
