@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class RecipientBudgetTest {
     private static final String ALIAS = "team@example.test";
     private static final int ALIAS_MAILBOX_COUNT = 150;
+    private static final int LARGEST_ALIAS_MAILBOX_COUNT = 1000;
     private static final int MAX_CONNECTION_COUNT = 100;
     private static final String RELAY_ADDRESS = "127.0.0.2";
 
@@ -70,23 +71,23 @@ class RecipientBudgetTest {
         AliasDirectory directory = new AliasDirectory();
         try (SmtpFixture fixture = new SmtpFixture(settings, directory)) {
             List<TestSmtpClient> senders = new ArrayList<>();
-            while (senders.size() < 60) {
+            while (senders.size() < 6) {
                 senders.add(fixture.connectFrom(RELAY_ADDRESS));
             }
-            // The first 40 use up the shared recipients.
+            // The first two use up the shared recipients.
             for (int index = 0; index < senders.size(); index++) {
                 senders.get(index)
                         .sendText("EHLO relay.test\r\n" + MAIL + "RCPT TO:<" + index + ALIAS + ">\r\nDATA\r\n")
                         .expectCodes(220, 250, 250, 250, 354);
             }
-            senders.get(59).sendText("text\r\n.\r\n").expectCodes(250);
+            senders.get(5).sendText("text\r\n.\r\n").expectCodes(250);
             directory.hasUsers = false;
-            senders.get(58).sendText("text\r\n.\r\n" + MAIL).expectCodes(451, 250);
+            senders.get(4).sendText("text\r\n.\r\n" + MAIL).expectCodes(451, 250);
 
             assertThat(fixture.runtime.listRequests()).hasSize(1);
             assertThat(fixture.runtime.listRequests().getLast().keys())
-                    .hasSize(ALIAS_MAILBOX_COUNT)
-                    .allMatch(mailbox -> mailbox.endsWith("59" + ALIAS));
+                    .hasSize(LARGEST_ALIAS_MAILBOX_COUNT)
+                    .allMatch(mailbox -> mailbox.endsWith("5" + ALIAS));
             for (TestSmtpClient sender : senders) {
                 sender.close();
             }
@@ -106,11 +107,11 @@ class RecipientBudgetTest {
 
         @Override
         public CompletableFuture<List<Account>> resolveRecipient(String address) {
-            return CompletableFuture.completedFuture(
-                    IntStream.range(0, address.endsWith(ALIAS) ? ALIAS_MAILBOX_COUNT : 1)
-                            .filter(_ -> hasUsers)
-                            .mapToObj(index -> new Account("user" + index + "." + address, 0))
-                            .toList());
+            int aliasSize = address.equals(ALIAS) ? ALIAS_MAILBOX_COUNT : LARGEST_ALIAS_MAILBOX_COUNT;
+            return CompletableFuture.completedFuture(IntStream.range(0, address.endsWith(ALIAS) ? aliasSize : 1)
+                    .filter(_ -> hasUsers)
+                    .mapToObj(index -> new Account("user" + index + "." + address, 0))
+                    .toList());
         }
 
         @Override
