@@ -20,11 +20,12 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLSocketFactory;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Equivalent LDAP servers. An operation that fails on one runs on the next, which is then used until it fails. The
- * library's own failover covers only the TCP connection. Thread-safe.
+ * Equivalent LDAP servers. An operation that fails on one runs on the next, which is then used until it fails or an
+ * earlier one answers a probe. The library's own failover covers only the TCP connection. Thread-safe.
  */
 final class LdapServers implements AutoCloseable {
     interface Operation<T> {
@@ -43,6 +44,7 @@ final class LdapServers implements AutoCloseable {
         }
     }
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(LdapServers.class);
     private static final int TIMEOUT_MILLIS = 3000;
     /** Servers report a locked, disabled or expired account with any of these. */
     private static final Set<ResultCode> LOGIN_REFUSALS = Set.of(
@@ -107,8 +109,7 @@ final class LdapServers implements AutoCloseable {
                 T result = operation.runOperation(server.pool);
                 if (offset > 0 && preferredIndex != index) {
                     preferredIndex = index;
-                    LoggerFactory.getLogger(LdapServers.class)
-                            .warn("Switched to the LDAP server url={}: {}", server.url, failures);
+                    LOGGER.warn("Switched to the LDAP server url={}: {}", server.url, failures);
                 }
                 return result;
             } catch (LDAPException failure) {
@@ -120,6 +121,20 @@ final class LdapServers implements AutoCloseable {
         }
         lastFailureNanos = System.nanoTime();
         throw new IOException("no LDAP server answered: " + failures);
+    }
+
+    /** Returns to the first server that answers, because a later one may be a replica that lags. Blocks. */
+    void probeEarlierServers() {
+        for (int index = 0; index < preferredIndex; index++) {
+            Server server = servers.get(index);
+            try {
+                server.pool.getRootDSE();
+                preferredIndex = index;
+                LOGGER.info("Returned to the LDAP server url={}", server.url);
+            } catch (LDAPException failure) {
+                LOGGER.debug("The probe of url={} failed with resultCode={}", server.url, failure.getResultCode());
+            }
+        }
     }
 
     boolean checkPassword(String entryName, String password) throws IOException {

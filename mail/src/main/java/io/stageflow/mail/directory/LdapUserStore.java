@@ -77,7 +77,7 @@ public final class LdapUserStore implements UserStore {
     private final List<LdapServers> allServers = new ArrayList<>();
 
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
-            2, Thread.ofPlatform().name("directory-registry-", 0).daemon().factory());
+            3, Thread.ofPlatform().name("directory-registry-", 0).daemon().factory());
     private volatile @Nullable LdapAccounts accounts;
     private volatile boolean isScanComplete;
 
@@ -102,6 +102,7 @@ public final class LdapUserStore implements UserStore {
     public void startStore(AccountRegistry registry, Metrics metrics) {
         accounts = new LdapAccounts(registry, options.referralUrls());
         scheduler.scheduleWithFixedDelay(registry::tryReadChanges, 0, 1, TimeUnit.SECONDS);
+        scheduler.scheduleWithFixedDelay(allServers.getFirst()::probeEarlierServers, 5, 5, TimeUnit.SECONDS);
         scheduler.scheduleWithFixedDelay(this::scanIfNeeded, 0, 5, TimeUnit.SECONDS);
     }
 

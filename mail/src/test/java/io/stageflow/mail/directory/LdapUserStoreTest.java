@@ -134,6 +134,21 @@ class LdapUserStoreTest {
     }
 
     @Test
+    void returnsFromAnOutdatedReplicaToTheFirstServer() throws IOException {
+        Server primary = new Server("", formatUser("bob"));
+        Server replica = new Server("");
+        try (TestProcess _ = replica.startProcess()) {
+            StoredDirectory directory = openDirectory(List.of(primary.url, replica.url), List.of(), "o=test");
+            assertThat(resolveMailboxes(directory, BOB)).isEmpty();
+            try (TestProcess _ = primary.startProcess()) {
+                await().atMost(Duration.ofSeconds(30))
+                        .untilAsserted(() ->
+                                assertThat(resolveMailboxes(directory, BOB)).containsExactly(BOB));
+            }
+        }
+    }
+
+    @Test
     void treatsARefusedBindAsAFailedLogin() throws Exception {
         Server server = new Server("disallow bind_simple");
         try (TestProcess _ = server.startProcess();
