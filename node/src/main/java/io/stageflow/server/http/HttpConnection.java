@@ -34,6 +34,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 
 /** Answers the requests of one connection in their order. Owned by the channel's event loop. */
@@ -45,6 +46,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     private static final Response CONTINUE = new Response(100, new byte[0]);
     private static final Response UNAUTHORIZED = Response.createObject(401, "error", "the token is missing or wrong");
+
+    /** The start of a request target in absolute form (RFC 9112 3.2.2). */
+    private static final Pattern ORIGIN = Pattern.compile("^(?i)https?://[^/?]*");
 
     private static final int MAX_PENDING_RESPONSE_COUNT = 256;
 
@@ -142,7 +146,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
                 return CompletableFuture.completedFuture(UNAUTHORIZED);
             }
             checkEncoding(request.uri());
-            QueryStringDecoder target = new QueryStringDecoder(request.uri());
+            QueryStringDecoder target = QueryStringDecoder.builder()
+                    .semicolonIsNormalChar(true)
+                    .build(ORIGIN.matcher(request.uri()).replaceFirst(""));
             String name = request.method() + " " + target.path();
             HttpFrontEnd.SessionRoute route = routes.get(name);
             return route == null

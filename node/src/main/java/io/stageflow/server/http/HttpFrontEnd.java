@@ -6,6 +6,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
@@ -87,6 +88,9 @@ public final class HttpFrontEnd<I> {
     }
 
     private static final int MAX_BODY_SIZE_BYTES = 64 * 1024;
+    /** The longest key takes 4,608 bytes with percent-encoding. */
+    private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
+
     private static final int IDLE_TIMEOUT_SECONDS = 60;
 
     private final Source<I> source;
@@ -201,7 +205,7 @@ public final class HttpFrontEnd<I> {
                         new FlushConsolidationHandler(
                                 FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
                         new IdleStateHandler(0, IDLE_TIMEOUT_SECONDS, 0),
-                        new HttpRequestDecoder(),
+                        new HttpRequestDecoder(new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
                         new HttpResponseEncoder(),
                         new HttpObjectAggregator(MAX_BODY_SIZE_BYTES) {
                             // The default responses would overtake those of earlier pipelined requests.

@@ -3,6 +3,7 @@ package io.stageflow.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -27,6 +28,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -155,6 +157,24 @@ class HttpFrontEndTest {
                 .extracting(InMemoryRuntime.Request::input)
                 .containsExactly(1, 2);
         assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void passesWholeQueryValuesToTheRoute() {
+        frontEnd.addQueryRoute(
+                "/echo",
+                request -> CompletableFuture.completedFuture(
+                        request.requireParameter("key").getBytes(UTF_8)));
+        String longestKey = "中".repeat(Graph.MAX_KEY_LENGTH);
+        assertSoftly(softly -> {
+            softly.assertThat(exchangeText("GET /echo?key=a;b HTTP/1.1\r\n\r\n"))
+                    .endsWith("\r\na;b");
+            softly.assertThat(exchangeText("GET http://a.test:80/echo?key=a HTTP/1.1\r\n\r\n"))
+                    .endsWith("\r\na");
+            softly.assertThat(
+                            exchangeText("GET /echo?key=" + URLEncoder.encode(longestKey, UTF_8) + " HTTP/1.1\r\n\r\n"))
+                    .endsWith(longestKey);
+        });
     }
 
     @Test
