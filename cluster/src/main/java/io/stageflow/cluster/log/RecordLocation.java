@@ -63,6 +63,11 @@ public record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, Me
                 copysetId, excludedSlot, isCopy, new MessageId(messageId.streamId(), messageId.sequence() + offset));
     }
 
+    /** Returns the location of a copy of this record on the same pair. */
+    public RecordLocation toCopy() {
+        return new RecordLocation(copysetId, excludedSlot, true, messageId);
+    }
+
     public boolean isIn(BatchHeader batch) {
         RecordLocation first = getFirst(batch);
         long offset = messageId.sequence() - first.messageId.sequence();

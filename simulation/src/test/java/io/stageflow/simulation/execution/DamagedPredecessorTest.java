@@ -7,12 +7,14 @@ import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.simulation.SimulatedDisk;
 import io.stageflow.simulation.SimulatedMachine;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +101,53 @@ class DamagedPredecessorTest {
         restartWithDamage(cluster, machine -> StreamChangeTest.damageBody(machine, createBody(2)));
 
         assertThat(cluster.appliedItems).containsExactlyInAnyOrder(1, 3);
+    }
+
+    @Test
+    void damageInTheLastCommitLosesNoOtherRecordOfItsBatch() {
+        StageCluster cluster = storeBatchInLastCommit();
+
+        restartWithDamage(cluster, machine -> StreamChangeTest.damageBody(machine, createBody(2)));
+
+        assertThat(cluster.appliedItems).containsExactlyInAnyOrder(1, 3);
+    }
+
+    @Test
+    void damageToDifferentRecordsOfTheLastCommitLosesNothing() {
+        StageCluster cluster = storeBatchInLastCommit();
+        AtomicInteger requestId = new AtomicInteger(2);
+
+        restartWithDamage(cluster, machine -> {
+            boolean hasCopy = StreamChangeTest.damageBody(machine, createBody(requestId.get()));
+            requestId.addAndGet(hasCopy ? 1 : 0);
+            return hasCopy;
+        });
+
+        assertThat(cluster.appliedItems).containsExactlyInAnyOrder(1, 2, 3);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "DR1", message = "lost ranges after damage to the last commit")
+    void recordWithTwoDamagedCopiesInTheLastCommitIsListed() {
+        StageCluster cluster = storeBatchInLastCommit();
+
+        restartWithDamage(cluster, machine -> StreamChangeTest.damageBody(machine, createBody(3)));
+
+        List<StreamGaps> lostRanges = cluster.simulation.awaitResult(
+                cluster.startCall(0, node -> node.getLog().getInventory().listGaps()));
+        assertThat(lostRanges)
+                .as("lost ranges after damage to the last commit")
+                .anyMatch(gaps -> gaps.sequences().contains(3));
+    }
+
+    /** Returns when requests 2 and 3, which share a batch, have just been acknowledged. */
+    private static StageCluster storeBatchInLastCommit() {
+        StageCluster cluster = new StageCluster(3);
+        StreamChangeTest.holdRequests(cluster);
+        cluster.sendRequest(cluster.openSession(0), 1);
+        commitRequest(cluster, cluster.openSession(0), 2);
+        cluster.simulation.awaitResult(commitRequest(cluster, cluster.openSession(0), 3));
+        return cluster;
     }
 
     private static byte[] createBody(int requestId) {

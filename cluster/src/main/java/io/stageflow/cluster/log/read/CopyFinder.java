@@ -115,8 +115,7 @@ public final class CopyFinder {
      * that.
      */
     private CompletableFuture<Void> restoreIfDiscarded(RecordLocation location) {
-        RecordLocation restored =
-                new RecordLocation(location.copysetId(), location.excludedSlot(), true, location.messageId());
+        RecordLocation restored = location.toCopy();
         return context.store()
                 .queryIndex(
                         Priority.CATCH_UP,

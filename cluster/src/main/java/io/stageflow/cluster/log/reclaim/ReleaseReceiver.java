@@ -120,7 +120,7 @@ public final class ReleaseReceiver {
     /** Returns false if a takeover may need the record. Otherwise adds the stream whose state proves the opposite. */
     private boolean addFinishedStream(RecordUpdate update, Set<StreamTable.KnownStream> streams) {
         RecordLocation location = update.location();
-        // A takeover reads only original records with an input.
+        // A takeover depends only on original records with an input.
         if (location.isCopy() || update.batch().getPredecessorDistances(location.getIndexIn(update.batch())) < 0) {
             return true;
         }

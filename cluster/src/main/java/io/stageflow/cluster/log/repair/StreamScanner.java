@@ -219,37 +219,11 @@ public final class StreamScanner implements StreamRecovery {
         responses.values().forEach(response -> context.streams().mergeState(response.getStream()));
         detectLostPair(stream);
         Map<Long, ScannedRecord> records = new TreeMap<>();
-        responses.forEach((nodeId, response) -> {
-            for (BatchHeader batch : response.getBatchesList()) {
-                RecordLocation first = RecordLocation.getFirst(batch);
-                BitSet durablePredecessors =
-                        BitSet.valueOf(batch.getDurablePredecessors().toByteArray());
-                for (int index = 0;
-                        index < batch.getRecordSizesCount()
-                                && first.listNodeIds(context.getMap()).contains(nodeId);
-                        index++) {
-                    RecordLocation location = first.addToSequence(index);
-                    long sequence = location.messageId().sequence();
-                    long distance = batch.getPredecessorDistances(index);
-                    if (durablePredecessors.get(index)) {
-                        stream.durableSequences.add(sequence - distance);
-                    }
-                    if (Releases.isDead(batch, index) && !stream.isClosed) {
-                        stream.checkpoint.add(sequence); // Until its stream is closed, only a finished record dies.
-                    }
-                    if (distance >= 0
-                            && !stream.corruptLocations.contains(location)
-                            && !stream.isClosed
-                            && !stream.checkpoint.contains(sequence)) {
-                        records.computeIfAbsent(
-                                        sequence,
-                                        _ -> new ScannedRecord(
-                                                location, distance == 0 ? 0 : sequence - distance, isSealed))
-                                .addCopy(location, response.getMapEpoch());
-                    }
-                }
-            }
-        });
+        responses.forEach((nodeId, response) ->
+                addRecords(stream, nodeId, response.getMapEpoch(), response.getBatchesList(), isSealed, records));
+        // A record keeps its first location, so a copy is read only in place of a missing original.
+        responses.forEach((nodeId, response) ->
+                addRecords(stream, nodeId, response.getMapEpoch(), response.getCopiesList(), isSealed, records));
         records.keySet().removeIf(stream.checkpoint::contains);
         if (isSealed) {
             detectLostPredecessor(stream, records);
@@ -264,6 +238,43 @@ public final class StreamScanner implements StreamRecovery {
             }
         }
         return new StreamScan(stream.checkpoint.copy(), List.copyOf(records.values()));
+    }
+
+    private void addRecords(
+            KnownStream stream,
+            int nodeId,
+            long holderMapEpoch,
+            List<BatchHeader> batches,
+            boolean isSealed,
+            Map<Long, ScannedRecord> records) {
+        for (BatchHeader batch : batches) {
+            RecordLocation first = RecordLocation.getFirst(batch);
+            BitSet durablePredecessors =
+                    BitSet.valueOf(batch.getDurablePredecessors().toByteArray());
+            for (int index = 0;
+                    index < batch.getRecordSizesCount()
+                            && first.listNodeIds(context.getMap()).contains(nodeId);
+                    index++) {
+                RecordLocation location = first.addToSequence(index);
+                long sequence = location.messageId().sequence();
+                long distance = batch.getPredecessorDistances(index);
+                if (durablePredecessors.get(index)) {
+                    stream.durableSequences.add(sequence - distance);
+                }
+                if (Releases.isDead(batch, index) && !stream.isClosed) {
+                    stream.checkpoint.add(sequence); // Until its stream is closed, only a finished record dies.
+                }
+                if (distance >= 0
+                        && !stream.corruptLocations.contains(location)
+                        && !stream.isClosed
+                        && !stream.checkpoint.contains(sequence)) {
+                    records.computeIfAbsent(
+                                    sequence,
+                                    _ -> new ScannedRecord(location, distance == 0 ? 0 : sequence - distance, isSealed))
+                            .addCopy(location, holderMapEpoch);
+                }
+            }
+        }
     }
 
     /** The scan of a sealed stream lists each unfinished record of a complete pair, unless both copies are gone. */
@@ -295,9 +306,12 @@ public final class StreamScanner implements StreamRecovery {
             this.predecessorSequence = predecessorSequence;
         }
 
-        /** Under another map, the holder may have left the pair, and its successor may lack the record. */
+        /**
+         * Counts only originals. Under another map, the holder may have left the pair, and its successor may lack the
+         * record.
+         */
         void addCopy(RecordLocation location, long holderMapEpoch) {
-            if (holderMapEpoch == context.getMap().epoch() && !foundLocations.add(location)) {
+            if (!location.isCopy() && holderMapEpoch == context.getMap().epoch() && !foundLocations.add(location)) {
                 bestLocation = location;
                 hasTwoCopies = true;
             }

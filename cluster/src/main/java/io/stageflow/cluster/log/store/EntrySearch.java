@@ -27,18 +27,19 @@ final class EntrySearch {
         return syncedPosition.get();
     }
 
-    /** Skips the invalid headers before {@code searchEndPosition}, and stops at any later one. */
-    static void visitIntactEntries(
+    /** Skips the invalid headers before {@code searchEndPosition}. Stops at any later one, and returns its position. */
+    static long visitIntactEntries(
             DiskFile file, long startPosition, long searchEndPosition, SegmentFiles.EntryVisitor visitor)
             throws IOException {
         long fileEndPosition = (startPosition >>> 32 << 32) + file.getSizeBytes();
         for (long position = startPosition; position < fileEndPosition; ) {
             long invalidPosition = SegmentFiles.visitEntries(file, position, Integer.MAX_VALUE, visitor);
             if (invalidPosition >= searchEndPosition) {
-                return;
+                return invalidPosition;
             }
             position = findEntry(file, invalidPosition + 1, fileEndPosition);
         }
+        return fileEndPosition;
     }
 
     /** Returns the position of the first valid entry from {@code startPosition} on, or {@code fileEndPosition}. */

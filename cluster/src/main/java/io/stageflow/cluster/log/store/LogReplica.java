@@ -30,6 +30,7 @@ import io.stageflow.core.util.SequenceSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Answers the log's requests from the local store. Owned by the event loop. */
 public final class LogReplica {
@@ -154,21 +155,24 @@ public final class LogReplica {
         return fenced.thenCompose(_ -> context.store().queryIndex(Priority.ACCEPTED, index -> {
             for (int copysetId : stream.copysetIds) {
                 for (int excludedSlot = 0; excludedSlot < Placement.COPYSET_SIZE; excludedSlot++) {
-                    index
-                            .listBatchesFrom(
-                                    new RecordLocation(copysetId, excludedSlot, false, firstUnfinished),
-                                    Integer.MAX_VALUE)
-                            .stream()
-                            .map(IndexedBatch::getHeader)
-                            .filter(batch -> checkpoint.findNextAbsent(RecordLocation.getFirst(batch)
-                                            .messageId()
-                                            .sequence())
-                                    <= RecordLocation.getLast(batch).messageId().sequence())
-                            .forEach(response::addBatches);
+                    RecordLocation start = new RecordLocation(copysetId, excludedSlot, false, firstUnfinished);
+                    streamUnfinishedBatches(index, start, checkpoint).forEach(response::addBatches);
+                    streamUnfinishedBatches(index, start.toCopy(), checkpoint)
+                            .filter(copy -> !Releases.isDead(copy, 0))
+                            .forEach(response::addCopies);
                 }
             }
             return response.build();
         }));
+    }
+
+    private static Stream<BatchHeader> streamUnfinishedBatches(
+            LogIndex index, RecordLocation start, SequenceSet checkpoint) {
+        return index.listBatchesFrom(start, Integer.MAX_VALUE).stream()
+                .map(IndexedBatch::getHeader)
+                .filter(batch -> checkpoint.findNextAbsent(
+                                RecordLocation.getFirst(batch).messageId().sequence())
+                        <= RecordLocation.getLast(batch).messageId().sequence());
     }
 
     private CompletableFuture<WindowResponse> readWindow(WindowRequest request) {

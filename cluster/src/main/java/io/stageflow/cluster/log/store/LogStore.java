@@ -113,7 +113,7 @@ public final class LogStore {
         index.upgradeFormat();
         long position = index.getPosition();
         try {
-            segments.replayEntries(position, (entry, entryPosition) -> {
+            segments.replayEntries(position, batch -> index.getBatch(batch) != null, (entry, entryPosition) -> {
                 IndexUpdate update = new IndexUpdate(index);
                 update.addEntry(entry, entryPosition);
                 // The position names the segment, so that its id is not used again if its file is deleted.

@@ -1,5 +1,6 @@
 package io.stageflow.cluster.log.store;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.DamagedFiles;
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.DiskFile;
@@ -10,6 +11,7 @@ import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.SegmentEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +81,7 @@ final class SegmentFiles {
     }
 
     /** Visits the entries from {@code startPosition} on, after making them durable. */
-    void replayEntries(long startPosition, EntryVisitor visitor) throws IOException {
+    void replayEntries(long startPosition, Predicate<BatchHeader> isIndexed, EntryVisitor visitor) throws IOException {
         activeSegmentId = startPosition >>> 32;
         for (long segmentId : listSegmentIds()) {
             knownSizes.put(segmentId, readSizeBytes(segmentId));
@@ -87,7 +90,8 @@ final class SegmentFiles {
                 try (DiskFile file = openSegment(segmentId << 32)) {
                     rewriteTail(file);
                     disk.syncDirectory(DIRECTORY);
-                    replaySegment(file, Math.max(startPosition, segmentId << 32 | PREFIX_SIZE_BYTES), visitor);
+                    replaySegment(
+                            file, Math.max(startPosition, segmentId << 32 | PREFIX_SIZE_BYTES), isIndexed, visitor);
                 }
             }
         }
@@ -287,10 +291,13 @@ final class SegmentFiles {
     }
 
     /**
-     * Visits every entry with an intact header in the part that is known to have been synced. After that part, stops at
-     * an invalid header and skips batches with an invalid record. Catch-up and repair restore what is missing.
+     * Visits every entry with an intact header in the part that is known to have been synced. After that part, it only
+     * salvages the batches that have an invalid record or follow an invalid header. Catch-up and repair restore what is
+     * missing.
      */
-    private void replaySegment(DiskFile file, long startPosition, EntryVisitor visitor) throws IOException {
+    private void replaySegment(
+            DiskFile file, long startPosition, Predicate<BatchHeader> isIndexed, EntryVisitor visitor)
+            throws IOException {
         ByteBuffer fileHeader = ByteBuffer.wrap(readBytes(file, 0, PREFIX_SIZE_BYTES));
         int version = fileHeader.getInt(4);
         if ((version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) && version == ~fileHeader.getInt(8)) {
@@ -298,15 +305,59 @@ final class SegmentFiles {
                     "segmentId=%d has the unsupported formatVersion=%d".formatted(startPosition >>> 32, version));
         }
         long syncedPosition = EntrySearch.findSyncedPosition(file, startPosition);
-        EntrySearch.visitIntactEntries(file, startPosition, syncedPosition, (entry, position) -> {
+        EntryVisitor salvager =
+                (entry, position) -> salvageRecords(file, entry.getBatch(), position, isIndexed, visitor);
+        long endPosition = EntrySearch.visitIntactEntries(file, startPosition, syncedPosition, (entry, position) -> {
             if (entry.hasBatch() && !isBatchIntact(file, position, entry.getBatch())) {
                 if (position >= syncedPosition) {
-                    return; // A torn batch was never acknowledged, and indexing it would make a takeover wait for it.
+                    salvager.visitEntry(entry, position);
+                    return;
                 }
                 markDamaged(position >>> 32);
             }
             visitor.visitEntry(entry, position);
         });
+        if (file.getSizeBytes() - (endPosition & 0xFFFFFFFFL) <= MAX_UNSYNCED_BYTES) {
+            EntrySearch.visitIntactEntries(file, endPosition, Long.MAX_VALUE, salvager);
+        }
+    }
+
+    /**
+     * Visits each intact record of {@code batch} as a copy, which is a batch of its own. If the batch is torn, indexing
+     * it whole would make a takeover deliver past a record that was never stored (I9). If it is damaged, its records
+     * may have been acknowledged.
+     */
+    private static void salvageRecords(
+            DiskFile file, BatchHeader batch, long position, Predicate<BatchHeader> isIndexed, EntryVisitor visitor)
+            throws IOException {
+        if (batch.getRecordSizesCount() == 0 || isIndexed.test(batch)) {
+            return;
+        }
+        long recordPosition = position;
+        for (int index = 0; index < batch.getRecordSizesCount(); index++) {
+            BatchHeader copy = createCopyHeader(batch, index);
+            if (!Releases.isDead(batch, index) && !isIndexed.test(copy) && isBatchIntact(file, recordPosition, copy)) {
+                visitor.visitEntry(SegmentEntry.newBuilder().setBatch(copy).build(), recordPosition);
+            }
+            recordPosition += batch.getRecordSizes(index);
+        }
+    }
+
+    private static BatchHeader createCopyHeader(BatchHeader batch, int index) {
+        BatchHeader.Builder copy = BatchHeader.newBuilder()
+                .setFirstLocation(RecordLocation.getFirst(batch)
+                        .addToSequence(index)
+                        .toCopy()
+                        .toByteString())
+                .addRecordSizes(batch.getRecordSizes(index))
+                .addPredecessorDistances(batch.getPredecessorDistances(index));
+        if (BitSet.valueOf(batch.getDurablePredecessors().toByteArray()).get(index)) {
+            copy.setDurablePredecessors(ByteString.copyFrom(new byte[] {1}));
+        }
+        if (batch.containsReleases(index)) {
+            copy.putReleases(0, Releases.getReleases(batch, index));
+        }
+        return copy.build();
     }
 
     /** Reads the headers of at most {@code maxCount} entries. Returns the position after the last valid one. */
