@@ -15,6 +15,7 @@ import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
@@ -324,11 +325,18 @@ final class RangeProcessor {
                 lastRead = bodyReader.openPrefix(output.body(), prefixBytes, priority);
             }
             return lastRead.handle((body, failure) -> {
-                if (failure != null && !UnavailableException.isPermanentLoss(failure)) {
+                if (failure != null && !requiresFallback(failure)) {
                     throw new CompletionException(Futures.unwrapFailure(failure));
                 }
                 return new Item(output, body);
             });
+        }
+
+        /** Only a stage that needs every body waits for the end of a read error. */
+        private boolean requiresFallback(Throwable readFailure) {
+            return UnavailableException.isPermanentLoss(readFailure)
+                    || (BodyUnreadableException.isUnreadable(readFailure)
+                            && !context.vertex().stage().needsReleasedBodies());
         }
 
         private TaskExecutor selectExecutor(boolean isBlocking) {
@@ -378,7 +386,7 @@ final class RangeProcessor {
                 // A stage that waits for a future, such as that of Body.readRange, gets the failure in a wrapper.
                 Throwable cause = Futures.unwrapFailure(failure);
                 if (cause instanceof IOException
-                        || (cause instanceof UnavailableException unavailable && !unavailable.isPermanent())) {
+                        || (cause instanceof UnavailableException && !requiresFallback(cause))) {
                     throw reportRetry(cause);
                 }
                 failures.add(failure);

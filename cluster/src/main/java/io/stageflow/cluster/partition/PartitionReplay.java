@@ -25,6 +25,7 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.Partitioning;
 import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.UnavailableException;
@@ -279,7 +280,7 @@ public final class PartitionReplay {
         private CompletableFuture<Optional<DeliveryRecord>> processRecord(StoredRecord record, SequenceSet missing) {
             return record.recover(key -> membership.getMap().findPartitionId(key) == partitionId)
                     .exceptionallyCompose(failure -> {
-                        if (!UnavailableException.isPermanentLoss(failure)) {
+                        if (!BodyUnreadableException.isUnreadableOrLost(failure)) {
                             return CompletableFuture.failedFuture(failure);
                         }
                         // A discarded copy counts too: the copy that replaced it may be lost.

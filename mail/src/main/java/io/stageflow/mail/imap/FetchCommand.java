@@ -1,6 +1,7 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
@@ -60,6 +61,7 @@ final class FetchCommand {
     private boolean readsExcerpts;
     private boolean setsSeen;
     private long lostCount;
+    private long unreadableCount;
 
     FetchCommand(BodyReader bodyReader, ImapConnection connection, SelectedFolder folder) {
         this.bodyReader = bodyReader;
@@ -102,6 +104,10 @@ final class FetchCommand {
         }
         while (batches.hasNext()) {
             writtenCount += writeBatch(readBatch(batches.next()));
+        }
+        if (unreadableCount > 0) {
+            throw ImapException.createNo(
+                    "[UNAVAILABLE] A disk cannot read the content of " + unreadableCount + " of these messages");
         }
         if (lostCount > 0) {
             throw ImapException.createNo(
@@ -253,10 +259,13 @@ final class FetchCommand {
             if (folder.readMessages(List.of(content.message.getUid()), /* includesHeaderExcerpts= */ false)
                             .getMessagesCount()
                     > 0) {
-                if (!UnavailableException.isPermanentLoss(failure)) {
+                if (BodyUnreadableException.isUnreadable(failure)) {
+                    unreadableCount++;
+                } else if (UnavailableException.isPermanentLoss(failure)) {
+                    lostCount++;
+                } else {
                     throw failure;
                 }
-                lostCount++;
             }
             return null;
         }
@@ -296,7 +305,7 @@ final class FetchCommand {
                 separator = " ";
             }
         } catch (CompletionException | UnavailableException failure) {
-            if (UnavailableException.isPermanentLoss(failure)) {
+            if (BodyUnreadableException.isUnreadableOrLost(failure)) {
                 content.markDamaged();
             }
             // Any further byte would count as content of the literal.

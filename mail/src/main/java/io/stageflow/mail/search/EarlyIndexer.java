@@ -2,6 +2,7 @@ package io.stageflow.mail.search;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.UnavailableException;
@@ -65,7 +66,7 @@ final class EarlyIndexer {
         try {
             builder.addMessage(output, TimeSlice.awaitResult(body));
         } catch (CompletionException | UnavailableException failure) {
-            if (!UnavailableException.isPermanentLoss(failure)) {
+            if (!BodyUnreadableException.isUnreadableOrLost(failure)) {
                 throw failure;
             }
             builder.addUnanalyzed(output);

@@ -2,7 +2,7 @@ package io.stageflow.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stageflow.cluster.log.RecordLostException;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.simulation.SimulatedDisk;
 import io.stageflow.simulation.SimulatedMachine;
@@ -79,7 +79,7 @@ class ReadErrorTest {
         cluster.awaitReady();
 
         assertThat(cluster.findFailure(node -> LogCluster.readBody(node, elements.getFirst())))
-                .containsInstanceOf(RecordLostException.class);
+                .containsInstanceOf(BodyUnreadableException.class);
         machine.cutPower();
         cluster.assertReadable(elements.subList(1, BODY_COUNT));
     }

@@ -13,6 +13,7 @@ import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.Releases;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import java.util.List;
@@ -69,7 +70,9 @@ public final class CopyFinder {
     public CompletableFuture<Copy> readAnyCopy(List<RecordLocation> locations, int prefixBytes, Priority priority) {
         return readFirstIntactCopy(locations, prefixBytes, priority).exceptionallyCompose(failure -> {
             Throwable cause = Futures.unwrapFailure(failure);
-            if (!(cause instanceof RecordLostException || cause instanceof ReplicaSelector.RecordAbsentException)) {
+            if (!(cause instanceof RecordLostException
+                    || cause instanceof BodyUnreadableException
+                    || cause instanceof ReplicaSelector.RecordAbsentException)) {
                 return CompletableFuture.failedFuture(failure);
             }
             return findOtherCopies(locations)

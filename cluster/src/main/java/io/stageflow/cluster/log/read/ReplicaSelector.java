@@ -17,6 +17,7 @@ import io.stageflow.control.peer.NodeCondition;
 import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
@@ -59,6 +60,7 @@ public final class ReplicaSelector {
         boolean mayStillArrive;
         boolean isReclaimed;
         boolean isDiscarded;
+        boolean hasUnreadableCopy;
 
         Read(RecordLocation location, int prefixBytes, Priority priority, long mapEpoch, List<Integer> nodeIds) {
             this.mapEpoch = mapEpoch;
@@ -172,8 +174,11 @@ public final class ReplicaSelector {
         if (read.hasUnansweredCopy) {
             return new UnavailableException(message);
         }
-        return read.mayStillArrive || read.mapEpoch != context.getMap().epoch()
-                ? new RecordAbsentException(message)
+        if (read.mayStillArrive || read.mapEpoch != context.getMap().epoch()) {
+            return new RecordAbsentException(message);
+        }
+        return read.hasUnreadableCopy
+                ? new BodyUnreadableException(message + " because of a read error")
                 : new RecordLostException(message, false);
     }
 
@@ -292,6 +297,7 @@ public final class ReplicaSelector {
                 read.outstandingCount--;
                 read.isReclaimed |= records.get(index).length == LogStore.RECLAIMED_RECORD.length;
                 read.isDiscarded |= records.get(index).length == LogStore.DISCARDED_RECORD.length;
+                read.hasUnreadableCopy |= records.get(index).length == LogStore.UNREADABLE_RECORD.length;
                 if (RecordCodec.isIntact(read.location.messageId(), records.get(index))) {
                     read.record.complete(records.get(index));
                 }

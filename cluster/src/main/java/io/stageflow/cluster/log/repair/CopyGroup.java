@@ -8,7 +8,7 @@ import io.stageflow.cluster.log.proto.RecordHeader;
 import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.read.CopyFinder;
 import io.stageflow.cluster.log.store.Releases;
-import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.scheduler.Priority;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,7 +62,7 @@ final class CopyGroup {
                 || (liveLocations.size() > 1 && !releases.equals(RecordReleases.getDefaultInstance()));
     }
 
-    /** Returns nothing if no live copy is left. Only {@code BodyReader.WHOLE_BODY} gives the keys. */
+    /** Returns nothing if no live copy is readable. Only {@code BodyReader.WHOLE_BODY} gives the keys. */
     CompletableFuture<Optional<RecordHeader>> readHeader(CopyFinder copyFinder, int prefixBytes) {
         if (liveLocations.isEmpty()) {
             return CompletableFuture.completedFuture(Optional.empty());
@@ -70,7 +70,7 @@ final class CopyGroup {
         return copyFinder
                 .readAnyCopy(listLiveLocations(), prefixBytes, Priority.REPAIR)
                 .thenApply(copy -> Optional.of(RecordCodec.decodeHeader(copy.record())))
-                .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
+                .exceptionallyCompose(failure -> BodyUnreadableException.isUnreadableOrLost(failure)
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure));
     }

@@ -20,6 +20,7 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
@@ -32,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -177,10 +179,11 @@ public final class LogMaintenance {
                     .thenRun(() -> repairedBytes += Releases.computeLiveBytes(batch));
         }
         return repairBatch(batch).exceptionallyCompose(failure -> {
-            if (!(Futures.unwrapFailure(failure) instanceof RecordLostException lost)) {
+            if (!lacksReadableCopy(failure)) {
                 return CompletableFuture.failedFuture(failure);
             }
-            LOGGER.error("Cannot repair a record: {}", lost.getMessage());
+            LOGGER.error(
+                    "Cannot repair a record: {}", Futures.unwrapFailure(failure).getMessage());
             return isFinished(batch) ? storeIncompleteBatch(batch) : CompletableFuture.completedFuture(null);
         });
     }
@@ -197,7 +200,7 @@ public final class LogMaintenance {
                                 .thenApply(record -> record.length == sizeBytes ? record : new byte[sizeBytes])
                                 .exceptionally(_ -> LogStore.NO_RECORD),
                         this::appendBatchIfChanged)
-                .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof RecordLostException
+                .exceptionallyCompose(failure -> lacksReadableCopy(failure)
                         ? CompletableFuture.completedFuture(null)
                         : CompletableFuture.failedFuture(failure));
     }
@@ -279,10 +282,10 @@ public final class LogMaintenance {
                                     boolean isDiscarded = cause instanceof RecordLostException lost && lost.isDiscarded;
                                     if (!isDiscarded && !(cause instanceof BodyReclaimedException)) {
                                         int sizeBytes = batch.getRecordSizes(index);
-                                        return cause instanceof RecordLostException lost
+                                        return lacksReadableCopy(cause)
                                                 ? substitute
                                                         .apply(first.addToSequence(index), sizeBytes)
-                                                        .thenApply(record -> requireSize(record, sizeBytes, lost))
+                                                        .thenApply(record -> requireSize(record, sizeBytes, cause))
                                                 : CompletableFuture.failedFuture(failure);
                                     }
                                     header.putReleases(
@@ -299,9 +302,15 @@ public final class LogMaintenance {
         });
     }
 
-    private static byte[] requireSize(byte[] record, int sizeBytes, RecordLostException failure) {
+    /** Whether every holder has answered, so that repeating the read soon is of no use. */
+    private static boolean lacksReadableCopy(Throwable failure) {
+        Throwable cause = Futures.unwrapFailure(failure);
+        return cause instanceof RecordLostException || cause instanceof BodyUnreadableException;
+    }
+
+    private static byte[] requireSize(byte[] record, int sizeBytes, Throwable failure) {
         if (record.length != sizeBytes) {
-            throw failure;
+            throw new CompletionException(failure);
         }
         return record;
     }
@@ -327,7 +336,7 @@ public final class LogMaintenance {
                                 REPLACEMENT_RETRY_DELAY.toNanos(),
                                 () -> recentlyFailedLocations.remove(batch.getFirstLocation()));
                         // No pass can restore a record without an intact copy.
-                        if (!(failure instanceof RecordLostException)) {
+                        if (!lacksReadableCopy(failure)) {
                             reportDamageNear(batch);
                         }
                     });

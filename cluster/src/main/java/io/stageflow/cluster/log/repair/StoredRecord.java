@@ -13,7 +13,7 @@ import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.read.CopyFinder;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.Releases;
-import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.scheduler.Priority;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -71,7 +71,7 @@ public final class StoredRecord {
     CompletableFuture<Boolean> isCorrupt() {
         return readAnyCopy()
                 .thenApply(_ -> false)
-                .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
+                .exceptionallyCompose(failure -> BodyUnreadableException.isUnreadableOrLost(failure)
                         ? CompletableFuture.completedFuture(
                                 Futures.unwrapFailure(failure) instanceof RecordLostException lost && !lost.isDiscarded)
                         : CompletableFuture.failedFuture(failure));

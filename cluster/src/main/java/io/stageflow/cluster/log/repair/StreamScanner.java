@@ -41,7 +41,7 @@ public final class StreamScanner implements StreamRecovery {
     private static final Duration PROMPT_TIMEOUT = Duration.ofSeconds(1);
     private static final Logger LOGGER = LoggerFactory.getLogger(StreamScanner.class);
 
-    /** A read error can be temporary, so both copies of a record must stay unreadable this long to count as lost. */
+    /** A disk can return wrong bytes for a while, so both copies must stay corrupt this long to count as lost. */
     private static final Duration MIN_LOSS_DURATION = Duration.ofMinutes(1);
 
     private final LogContext context;

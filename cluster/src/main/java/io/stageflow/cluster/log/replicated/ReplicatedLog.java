@@ -12,7 +12,6 @@ import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.log.RecordLocation;
-import io.stageflow.cluster.log.RecordLostException;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.StreamRecovery;
 import io.stageflow.cluster.log.append.PairAppender;
@@ -47,7 +46,9 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
@@ -121,14 +122,14 @@ public final class ReplicatedLog implements MessageLog {
         return new LogInventory(context, copyFinder, appender);
     }
 
-    /** Reads a body, and returns whether a part of it has no copy left although it was not reclaimed. */
+    /** Reads a body, and returns whether a part of it has no readable copy although it was not reclaimed. */
     public CompletableFuture<Boolean> isBodyLost(BodyReference reference) {
         return readContent(reference, Priority.CATCH_UP)
                 .thenCompose(this::readChunks)
                 .thenApply(_ -> false)
-                .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
+                .exceptionallyCompose(failure -> BodyUnreadableException.isUnreadableOrLost(failure)
                         ? CompletableFuture.completedFuture(
-                                Futures.unwrapFailure(failure) instanceof RecordLostException)
+                                !(Futures.unwrapFailure(failure) instanceof BodyReclaimedException))
                         : CompletableFuture.failedFuture(failure));
     }
 

@@ -43,6 +43,10 @@ public final class LogStore {
     @SuppressWarnings("MutablePublicArray") // Only the length is read.
     public static final byte[] RECLAIMED_RECORD = {0};
 
+    /** The result of reading a record with a lasting read error. Its bytes may be intact. */
+    @SuppressWarnings("MutablePublicArray") // Only the length is read.
+    public static final byte[] UNREADABLE_RECORD = {0, 0, 0};
+
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
     private static final int MAX_COMMIT_SIZE_BYTES = 2 << 20;
     /** Bounds the segment bytes that the next start must index again. */
@@ -272,7 +276,8 @@ public final class LogStore {
     }
 
     /**
-     * Returns the record at each location, {@link #RECLAIMED_RECORD}, {@link #DISCARDED_RECORD} or {@link #NO_RECORD}.
+     * Returns the record at each location, {@link #RECLAIMED_RECORD}, {@link #DISCARDED_RECORD},
+     * {@link #UNREADABLE_RECORD} or {@link #NO_RECORD}.
      */
     public CompletableFuture<List<byte[]>> readRecords(List<RecordLocation> locations, Priority priority) {
         return readExecutor.submit(priority, () -> reader.readRecords(locations, /* isRaw= */ false));

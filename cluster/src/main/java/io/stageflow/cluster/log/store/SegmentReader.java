@@ -224,7 +224,7 @@ final class SegmentReader {
                     throw failure;
                 }
                 readFailures.requirePermanent(file, position, failure);
-                return LogStore.NO_RECORD;
+                return LogStore.UNREADABLE_RECORD;
             }
             readFailures.recordSuccess(position);
             if (isRaw || RecordCodec.isIntact(location.messageId(), record)) {
