@@ -137,11 +137,13 @@ record MailboxBackup(StoredMailClient client, TransferJobs jobs, MailboxFiles ta
         for (ContentId id : ids) {
             ByteString content = id.getHeaderPrefix();
             boolean isExpunged = false;
+            boolean isUnreadable = false;
             for (int remainingCount = splitBody(id).size(); remainingCount > 0; remainingCount--) {
                 if (results.isEmpty()) {
                     results.addAll(readNextRanges(unreadRanges));
                 }
                 isExpunged |= results.element().getIsExpunged();
+                isUnreadable |= results.element().getIsUnreadable();
                 content = content.concat(results.remove().getContent());
             }
             if (content.size() == id.getSizeBytes()) {
@@ -149,6 +151,8 @@ record MailboxBackup(StoredMailClient client, TransferJobs jobs, MailboxFiles ta
                 jobs.countTransfers(1);
             } else if (isExpunged) {
                 reclaimedIds.add(id);
+            } else if (isUnreadable) {
+                jobs.reportError("mailbox=" + mailbox + ": a disk cannot read a message; the next backup tries again");
             } else {
                 reportLostMessage(mailbox);
             }

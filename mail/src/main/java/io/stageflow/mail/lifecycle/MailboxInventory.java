@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.KeyDirectory;
 import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.graph.UnavailableException;
@@ -167,6 +168,8 @@ public record MailboxInventory(
                 result.setIsExpunged(true);
             } else if (UnavailableException.isPermanentLoss(failure)) {
                 result.setIsLost(true);
+            } else if (BodyUnreadableException.isUnreadable(failure)) {
+                result.setIsUnreadable(true);
             } else {
                 throw failure;
             }

@@ -2,6 +2,7 @@ package io.stageflow.mail.maildir;
 
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -192,7 +194,7 @@ public final class MaildirExporter {
         MaildirFolder folder = tree.createFolder(entry.getName(), warnings::add);
         ExportedFolder files = new ExportedFolder(folder, state.getUidValidity());
         MailboxClient folderClient = new MailboxClient(client.keyedClient(), client.mailbox(), state.getUidValidity());
-        long lostCount = 0;
+        Map<String, Long> omittedCountsByReason = new TreeMap<>();
         try {
             SequenceSet uids = folderClient.readUids(entry.getFolderId());
             for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
@@ -200,8 +202,10 @@ public final class MaildirExporter {
                     return false;
                 }
                 MailboxReply reply = folderClient.readMessages(entry.getFolderId(), batches.next());
-                lostCount += writeFiles(
-                        listMissingFiles(files, reply), folder.directory().resolve("tmp", "message"));
+                writeFiles(
+                        listMissingFiles(files, reply),
+                        folder.directory().resolve("tmp", "message"),
+                        omittedCountsByReason);
             }
             if (deletesObsoleteFiles) {
                 files.deleteObsoleteFiles();
@@ -219,9 +223,8 @@ public final class MaildirExporter {
             // The folder was deleted or has another UIDVALIDITY, so another pass follows.
         }
         List<String> errors = new ArrayList<>();
-        if (lostCount > 0) {
-            errors.add("folder=%s: %d messages are permanently lost.".formatted(folder.name(), lostCount));
-        }
+        omittedCountsByReason.forEach((reason, count) ->
+                errors.add("folder=%s: %d messages are %s.".formatted(folder.name(), count, reason)));
         if (files.hasOmittedKeywords()) {
             errors.add("folder=%s: its files lack the keywords beyond the %d that a Maildir can hold."
                     .formatted(folder.name(), MaildirFolder.MAX_KEYWORD_COUNT));
@@ -243,9 +246,10 @@ public final class MaildirExporter {
         return missingFiles;
     }
 
-    /** Returns the number of messages whose body no longer exists. */
-    private int writeFiles(List<Map.Entry<Path, StoredMessage>> files, Path temporaryFile) throws IOException {
-        int lostCount = 0;
+    /** Counts the messages without a readable body in {@code omittedCountsByReason}. */
+    private void writeFiles(
+            List<Map.Entry<Path, StoredMessage>> files, Path temporaryFile, Map<String, Long> omittedCountsByReason)
+            throws IOException {
         ArrayDeque<CompletableFuture<Body>> bodies = new ArrayDeque<>();
         var unopenedFiles = files.iterator();
         for (Map.Entry<Path, StoredMessage> file : files) {
@@ -258,10 +262,15 @@ public final class MaildirExporter {
                     bodies.remove().join().openStream())) {
                 Files.copy(content, temporaryFile, StandardCopyOption.REPLACE_EXISTING);
             } catch (CompletionException | UnavailableException failure) {
-                if (!UnavailableException.isPermanentLoss(failure)) {
+                if (!BodyUnreadableException.isUnreadableOrLost(failure)) {
                     throw failure;
                 }
-                lostCount++;
+                omittedCountsByReason.merge(
+                        UnavailableException.isPermanentLoss(failure)
+                                ? "permanently lost"
+                                : "unreadable because of a disk error; export again after it ends",
+                        1L,
+                        Long::sum);
                 continue;
             }
             FileTime receivedTime =
@@ -275,6 +284,5 @@ public final class MaildirExporter {
             Files.move(temporaryFile, file.getKey(), StandardCopyOption.REPLACE_EXISTING);
             messageCount++;
         }
-        return lostCount;
     }
 }
