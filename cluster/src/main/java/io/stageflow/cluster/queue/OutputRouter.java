@@ -88,18 +88,23 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
      */
     public CompletableFuture<RoutedItems> routeStoredRecord(
             MessageId messageId, RecordContent content, boolean usesFallback, BooleanSupplier isFinished) {
+        return routeStoredRecord(messageId, content, usesFallback, isFinished, UnaryOperator.identity());
+    }
+
+    /** {@code callerDecorator} wraps the caller of the stateless stages. */
+    public CompletableFuture<RoutedItems> routeStoredRecord(
+            MessageId messageId,
+            RecordContent content,
+            boolean usesFallback,
+            BooleanSupplier isFinished,
+            UnaryOperator<StageCaller> callerDecorator) {
         StoredRequest stored = Codec.decodeTrusted(StoredRequest::parseFrom, content.input());
         String sourceName = findSourceName(stored);
         return requirements
                 .listRemovedVertices(messageId.streamId().nodeId(), stored)
                 .thenCompose(removedNames -> removedNames.isEmpty()
                         ? routeEncodedOutput(
-                                sourceName,
-                                stored.getInput(),
-                                content,
-                                usesFallback,
-                                isFinished,
-                                UnaryOperator.identity())
+                                sourceName, stored.getInput(), content, usesFallback, isFinished, callerDecorator)
                         : CompletableFuture.completedFuture(createFailedItem(
                                 sourceName,
                                 stored.getInput(),
@@ -133,7 +138,7 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
             return task.apply(UnaryOperator.identity());
         }
         return attempts.runAttempt(channelName, startSequence, endSequence, attempt -> {
-            OutageDetector detector = new OutageDetector(eventLoop, attempt);
+            OutageDetector detector = new OutageDetector(eventLoop, attempt::setSuspended);
             detector.startPolling();
             return task.apply(detector::trackCalls).whenComplete((_, _) -> detector.stopPolling());
         });

@@ -11,12 +11,16 @@ import io.stageflow.cluster.log.StreamRecovery.FoundRecord;
 import io.stageflow.cluster.log.StreamRecovery.RecoveredRecord;
 import io.stageflow.cluster.log.StreamRecovery.StreamScan;
 import io.stageflow.cluster.queue.ExecutionContext;
+import io.stageflow.cluster.queue.OutageDetector;
+import io.stageflow.core.stage.GraphTraversal.StageCaller;
 import io.stageflow.core.util.SequenceSet;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,7 +114,8 @@ final class StreamTakeover {
             foundNanos = failedRequest == null ? environment.getEventLoop().getNanoTime() : failedRequest.foundNanos;
         }
 
-        CompletableFuture<Void> process(RecoveredRecord recovered, boolean usesFallback) {
+        CompletableFuture<Void> process(
+                RecoveredRecord recovered, boolean usesFallback, UnaryOperator<StageCaller> callerDecorator) {
             RecordContent content = recovered.content();
             keys = content.keys();
             return context.outputs()
@@ -118,7 +123,8 @@ final class StreamTakeover {
                             messageId,
                             content,
                             usesFallback,
-                            () -> context.log().isFinished(messageId))
+                            () -> context.log().isFinished(messageId),
+                            callerDecorator)
                     .thenAccept(items -> resequencer.releaseRequest(
                             this,
                             context.router().createRoute(messageId, content.keys()),
@@ -152,6 +158,7 @@ final class StreamTakeover {
     private final class Pass {
         private final ArrayDeque<RecoveredRequest> waitingRequests = new ArrayDeque<>();
         private final CompletableFuture<Void> processed = new CompletableFuture<>();
+        private CompletableFuture<Void> lastIsolatedRequest = CompletableFuture.allOf();
         private int runningCount;
         private boolean runsOneAtATime;
 
@@ -170,18 +177,18 @@ final class StreamTakeover {
 
         private void startRequests() {
 
-            while (!waitingRequests.isEmpty() && runningCount < (runsOneAtATime ? 1 : MAX_CONCURRENT_RECORD_COUNT)) {
+            while (!waitingRequests.isEmpty() && runningCount < MAX_CONCURRENT_RECORD_COUNT) {
                 RecoveredRequest request = waitingRequests.remove();
-                long sequence = request.messageId.sequence();
                 runningCount++;
                 // The read can take long, and another holder may die on this record meanwhile.
                 Futures.handleResult(
                         environment,
                         request.record
                                 .recover()
-                                .thenCompose(recovered -> registerRecord(sequence)
-                                        .thenCompose(deadSequences ->
-                                                request.process(recovered, deadSequences.contains(sequence)))),
+                                .thenCompose(recovered -> runsOneAtATime
+                                        ? enqueueRequest(request, recovered)
+                                        : request.process(
+                                                recovered, /* usesFallback= */ false, UnaryOperator.identity())),
                         _ -> endRequest(),
                         _ -> endRequest());
             }
@@ -190,10 +197,30 @@ final class StreamTakeover {
             }
         }
 
-        private CompletableFuture<List<Long>> registerRecord(long sequence) {
-            return runsOneAtATime
-                    ? attempts.beginAttempt(streamId, sequence)
-                    : CompletableFuture.completedFuture(List.of());
+        /** Reading and copying run no application code, so only the stages must run one record at a time. */
+        private CompletableFuture<Void> enqueueRequest(RecoveredRequest request, RecoveredRecord recovered) {
+            long sequence = request.messageId.sequence();
+            lastIsolatedRequest = lastIsolatedRequest
+                    .exceptionally(_ -> null)
+                    .thenCompose(_ -> attempts.beginAttempt(streamId, sequence))
+                    .thenCompose(
+                            deadSequences -> processInIsolation(request, recovered, deadSequences.contains(sequence)));
+            return lastIsolatedRequest;
+        }
+
+        /** While the record waits for a service that is down, the end of this process does not count against it. */
+        private CompletableFuture<Void> processInIsolation(
+                RecoveredRequest request, RecoveredRecord recovered, boolean usesFallback) {
+            AtomicBoolean wasSuspended = new AtomicBoolean();
+            OutageDetector detector = new OutageDetector(environment.getEventLoop(), isSuspended -> {
+                if (wasSuspended.getAndSet(isSuspended) != isSuspended) {
+                    long sequence = isSuspended ? AttemptRegistry.ALL_SEQUENCES : request.messageId.sequence();
+                    Futures.handleResult(environment, attempts.beginAttempt(streamId, sequence), _ -> {}, _ -> {});
+                }
+            });
+            CompletableFuture<Void> routed = request.process(recovered, usesFallback, detector::trackCalls);
+            detector.startPolling();
+            return routed.whenComplete((_, _) -> detector.stopPolling());
         }
 
         private void endRequest() {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class InterruptedTakeoverTest {
     private static final int NODE_COUNT = 6;
     private static final int REQUEST_COUNT = 100;
+    private static final Duration ROUND_TRIP_TIME = Duration.ofMillis(40);
     private static final Duration MAX_TAKEOVER_DURATION = Duration.ofSeconds(3);
 
     private final StageCluster cluster = new StageCluster(NODE_COUNT);
@@ -46,12 +47,24 @@ class InterruptedTakeoverTest {
     @Test
     @ExpectedFailure(issue = "KB29", message = "duration of the second takeover")
     void takeoverAfterAnInterruptedOneEndsInTime() {
+        assertThat(measureSecondTakeover())
+                .as("duration of the second takeover")
+                .isLessThan(MAX_TAKEOVER_DURATION);
+    }
+
+    @Test
+    void takeoverAfterAnInterruptedOneAwaitsOnlyTheRegistrations() {
+        assertThat(measureSecondTakeover())
+                .isLessThan(ROUND_TRIP_TIME.multipliedBy(REQUEST_COUNT).plus(MAX_TAKEOVER_DURATION));
+    }
+
+    private Duration measureSecondTakeover() {
         cluster.simulation.runUntil(() -> !callerIds.isEmpty(), StageCluster.TIMEOUT);
         cluster.machines.getMachine(callerIds.getFirst()).kill();
         cluster.machines.getMachine(callerIds.getFirst()).start();
         callerIds.clear();
 
-        assertThat(measureTakeover()).as("duration of the second takeover").isLessThan(MAX_TAKEOVER_DURATION);
+        return measureTakeover();
     }
 
     /** Returns the time from the first call of the stage to the last delivery. */

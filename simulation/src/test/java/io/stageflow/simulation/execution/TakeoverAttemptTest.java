@@ -60,6 +60,16 @@ class TakeoverAttemptTest {
         }
     }
 
+    @Test
+    void killsOfAHolderDuringAKnownOutageDoNotCount() {
+        cluster.isStageAvailable = () -> false;
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            cluster.simulation.advanceTime(Duration.ofSeconds(8));
+            restartNode(holderIds.getFirst());
+        }
+        cluster.isStageAvailable = () -> true;
+    }
+
     private void restartNode(int nodeId) {
         cluster.machines.getMachine(nodeId).kill();
         cluster.machines.getMachine(nodeId).start();
