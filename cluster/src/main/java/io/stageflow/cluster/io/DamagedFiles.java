@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * fails, and the file's owner repairs or skips that part. Every method blocks. Thread-safe.
  */
 public final class DamagedFiles {
-    private static final int PAGE_SIZE_BYTES = 4096;
+    public static final int PAGE_SIZE_BYTES = 4096;
 
     /** Zeros could be taken for padding. */
     private static final byte UNREADABLE_BYTE = (byte) 0xFF;
@@ -50,6 +50,16 @@ public final class DamagedFiles {
         } else {
             visitReadablePages(file, offset, sizeBytes, file::write);
         }
+    }
+
+    /** Overwrites the readable pages of a range with zeros. */
+    public static void eraseRange(DiskFile file, long offset, int sizeBytes) throws IOException {
+        visitReadablePages(file, offset, sizeBytes, (pageOffset, page) -> {
+            ByteBuffer zeros = ByteBuffer.allocate(page.remaining());
+            if (!page.equals(zeros)) {
+                file.write(pageOffset, zeros);
+            }
+        });
     }
 
     private interface PageVisitor {

@@ -6,6 +6,7 @@ import io.stageflow.cluster.log.store.SegmentInspector;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -97,9 +98,14 @@ final class LogEraser {
                 .thenCompose(_ -> {
                     isBlockedBySpace = inspectedIds.isEmpty();
                     Set<Long> deletedIds = new TreeSet<>(selectedIds);
-                    return compactor.apply(deletedIds).thenRun(() -> {
-                        hasKeptSegment |= !deletedIds.equals(selectedIds);
+                    return compactor.apply(deletedIds).thenCompose(_ -> {
+                        List<Long> keptIds = selectedIds.stream()
+                                .filter(segmentId -> !deletedIds.contains(segmentId))
+                                .toList();
+                        hasKeptSegment |= !keptIds.isEmpty();
                         remainingSegmentIds.removeAll(inspectedIds);
+                        return Futures.runSequentially(
+                                context.environment(), keptIds, context.store().inspector::eraseDeadRecords);
                     });
                 });
     }

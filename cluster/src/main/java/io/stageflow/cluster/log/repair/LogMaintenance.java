@@ -9,7 +9,10 @@ import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.RecordLostException;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.IndexedBatch;
+import io.stageflow.cluster.log.proto.ListRequest;
+import io.stageflow.cluster.log.proto.ListResponse;
 import io.stageflow.cluster.log.proto.ReadRequest;
+import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.read.ReplicaSelector;
 import io.stageflow.cluster.log.reclaim.LogCompactor;
 import io.stageflow.cluster.log.store.LogContext;
@@ -21,6 +24,7 @@ import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.BodyUnreadableException;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
@@ -32,9 +36,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -288,18 +294,52 @@ public final class LogMaintenance {
                                                         .thenApply(record -> requireSize(record, sizeBytes, cause))
                                                 : CompletableFuture.failedFuture(failure);
                                     }
-                                    header.putReleases(
-                                            index,
-                                            Releases.mergeReleases(
-                                                    Releases.getReleases(batch, index),
-                                                    isDiscarded ? Releases.DISCARDED : Releases.RELEASED));
-                                    return CompletableFuture.completedFuture(LogStore.NO_RECORD);
+                                    CompletableFuture<RecordReleases> releases = isDiscarded
+                                            ? CompletableFuture.completedFuture(Releases.DISCARDED)
+                                            : fetchReleases(batch, index);
+                                    return releases.thenApply(found -> {
+                                        header.putReleases(
+                                                index,
+                                                Releases.mergeReleases(Releases.getReleases(batch, index), found));
+                                        return LogStore.NO_RECORD;
+                                    });
                                 }))
                 .toList();
         return Futures.collectResults(reads).thenCompose(records -> {
             records.forEach(record -> header.addRecordSizes(record.length));
             return batchWriter.apply(header.build(), records);
         });
+    }
+
+    /**
+     * Asks the holders for the releases of a reclaimed record. {@link Releases#RELEASED} would clear its pending
+     * chunks.
+     */
+    private CompletableFuture<RecordReleases> fetchReleases(BatchHeader batch, int recordIndex) {
+        RecordLocation last = RecordLocation.getLast(batch);
+        Set<Integer> nodeIds = new TreeSet<>(last.listNodeIds(context.getMap()));
+        nodeIds.addAll(context.getMap().copysets().get(last.copysetId()).listPairSources(last.excludedSlot()));
+        ListRequest request = ListRequest.newBuilder()
+                .setStartKey(ByteString.copyFrom(last.toIndexKey()))
+                .setEndKey(ByteString.copyFrom(last.addToSequence(1).toIndexKey()))
+                .build();
+        Function<Map<Integer, ListResponse>, Optional<RecordReleases>> releaseFinder =
+                responses -> responses.values().stream()
+                        .flatMap(response -> response.getBatchesList().stream())
+                        .map(listed -> Releases.getReleases(listed, recordIndex))
+                        .filter(RecordReleases::getIsReleased)
+                        .findFirst();
+        return context.rpc()
+                .callAll(
+                        List.copyOf(nodeIds),
+                        LogMethods.LIST,
+                        request,
+                        LogMethods.TIMEOUT,
+                        responses -> releaseFinder.apply(responses).isPresent())
+                .thenApply(responses -> releaseFinder
+                        .apply(responses)
+                        .orElseThrow(() -> new UnavailableException(
+                                "none of nodeIds=" + nodeIds + " lists the release of a reclaimed record")));
     }
 
     /** Whether every holder has answered, so that repeating the read soon is of no use. */

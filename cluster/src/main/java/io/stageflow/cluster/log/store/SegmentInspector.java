@@ -1,8 +1,10 @@
 package io.stageflow.cluster.log.store;
 
+import io.stageflow.cluster.io.DamagedFiles;
 import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.core.scheduler.Priority;
@@ -89,6 +91,39 @@ public final class SegmentInspector {
                 .thenCompose(newSize -> newSize.isEmpty()
                         ? CompletableFuture.completedFuture(false)
                         : inspectSegment(segmentId, key, newSize.get()));
+    }
+
+    /** Overwrites the dead records of a segment that compaction cannot delete. */
+    public CompletableFuture<?> eraseDeadRecords(long segmentId) {
+        long startPosition = segmentId << 32 | SegmentFiles.PREFIX_SIZE_BYTES;
+        return readExecutor.submit(Priority.REPAIR, () -> {
+            try (DiskFile file = segments.openSegment(startPosition)) {
+                EntrySearch.visitIntactEntries(file, startPosition, Long.MAX_VALUE, (entry, position) -> {
+                    if (entry.hasBatch()) {
+                        eraseDeadRecords(file, entry.getBatch(), position);
+                    }
+                });
+                file.sync();
+            }
+            return true;
+        });
+    }
+
+    private void eraseDeadRecords(DiskFile file, BatchHeader batch, long position) throws IOException {
+        IndexedBatch indexed = index.getBatch(batch);
+        long recordPosition = position;
+        for (int recordIndex = 0; indexed != null && recordIndex < batch.getRecordSizesCount(); recordIndex++) {
+            if (Releases.isDead(indexed.getHeader(), recordIndex)) {
+                // A start may have indexed the same bytes as a copy.
+                IndexedBatch copy = index.findBatch(RecordLocation.getFirst(batch)
+                        .addToSequence(recordIndex)
+                        .toCopy());
+                if (copy == null || copy.getPosition() != recordPosition || Releases.isDead(copy.getHeader(), 0)) {
+                    DamagedFiles.eraseRange(file, recordPosition & 0xFFFFFFFFL, batch.getRecordSizes(recordIndex));
+                }
+            }
+            recordPosition += batch.getRecordSizes(recordIndex);
+        }
     }
 
     /**
