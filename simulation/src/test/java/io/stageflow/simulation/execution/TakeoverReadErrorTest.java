@@ -6,14 +6,13 @@ import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.simulation.SimulatedDisk;
 import io.stageflow.simulation.SimulatedMachine;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Both copies of an accepted, undelivered request fail to read for minutes, and are then intact again. */
+/** Both copies of an accepted, undelivered request fail to read for 100 s, and are then intact again. */
 class TakeoverReadErrorTest {
     private static final String SEGMENT_PATH = "log/00000001.segment";
     private static final int BODY_SIZE_BYTES = 20_000;
@@ -41,7 +40,6 @@ class TakeoverReadErrorTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "FL1", message = "deliveries after a read error at the start")
     void entryHeaderThatIsUnreadableAtTheStartIsIndexedLater() {
         restartWithReadError(0);
 
@@ -60,7 +58,7 @@ class TakeoverReadErrorTest {
         disks.forEach(disk -> disk.makeSectorUnreadable(SEGMENT_PATH, offset));
         cluster.work = (_, _) -> {};
         cluster.machines.startNodes();
-        cluster.simulation.advanceTime(Duration.ofMinutes(2));
+        cluster.simulation.advanceTime(Duration.ofSeconds(100));
         disks.forEach(SimulatedDisk::endReadErrors);
         cluster.simulation.advanceTime(Duration.ofSeconds(20));
     }

@@ -104,6 +104,30 @@ class ReadErrorTest {
         cluster.assertReadable(elements);
     }
 
+    @Test
+    void onlyCopySurvivesAReadErrorDuringAStart() {
+        List<Element> elements = storeBodies();
+        machine.kill();
+        machine.replaceKeyValueStore(null);
+        disk.makeSectorUnreadable(SEGMENT_PATH, 0);
+        cluster.machines.getMachine(2).wipeStorage();
+        cluster.machines.startNodes();
+        cluster.awaitReady();
+        // The next start no longer replays that segment.
+        machine.getProcess().getKeyValueStore().flush();
+        machine.kill();
+        machine.start();
+        cluster.awaitReady();
+        assertThat(cluster.findFailure(node -> LogCluster.readBody(node, elements.getFirst())))
+                .containsInstanceOf(BodyUnreadableException.class);
+
+        disk.endReadErrors();
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+
+        machine.cutPower();
+        cluster.assertReadable(elements);
+    }
+
     private List<Element> storeBodies() {
         cluster.machines.getMachine(0).kill();
         cluster.sendRequests(1, List.of("a"), BODY_COUNT, 20_000);

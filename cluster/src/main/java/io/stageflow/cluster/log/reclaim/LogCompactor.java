@@ -42,7 +42,7 @@ public final class LogCompactor {
         this.context = context;
         this.batchCopier = batchCopier;
         this.repairTrigger = repairTrigger;
-        this.eraser = new LogEraser(context, this::compactSegments);
+        this.eraser = new LogEraser(context, this::compactUnlessRetained);
         context.environment()
                 .getMetrics()
                 .registerCounter("log_deleted_bytes", "Bytes of the segments that compaction deleted", () ->
@@ -67,17 +67,39 @@ public final class LogCompactor {
                 this::runRound);
         Futures.handleResult(
                 context.environment(),
-                listStoredPairs()
+                recoverHiddenBatches()
+                        .thenCompose(_ -> listStoredPairs())
                         .thenCompose(pairs -> Futures.runSequentially(
                                 context.environment(),
                                 pairs.stream().filter(this::isFormerPair).toList(),
                                 this::dropPair))
                         .thenCompose(_ -> context.store().selectSparseSegments())
-                        .thenCompose(this::compactSegments)
+                        .thenCompose(this::compactUnlessRetained)
                         .thenCompose(_ -> eraser.runStep())
                         .thenCompose(_ -> deleteSegmentsIfUnused()),
                 _ -> scheduleRound.run(),
                 _ -> scheduleRound.run());
+    }
+
+    /** A member that misses a recovered batch here gets it in its next repair pass. */
+    private CompletableFuture<Void> recoverHiddenBatches() {
+        return Futures.recoverFromOperatingError(
+                context.store()
+                        .indexGaps
+                        .recoverBatches()
+                        .thenCompose(batches -> Futures.runSequentially(context.environment(), batches, batch -> {
+                            RecordLocation last = RecordLocation.getLast(batch);
+                            return new PairHandover(context, last)
+                                    .handOverBatches(
+                                            List.of(batch),
+                                            last.addToSequence(1).toIndexKey());
+                        })),
+                () -> {});
+    }
+
+    private CompletableFuture<Void> compactUnlessRetained(Set<Long> segmentIds) {
+        segmentIds.removeIf(context.store().indexGaps::isRetained);
+        return compactSegments(segmentIds);
     }
 
     private CompletableFuture<List<RecordLocation>> listStoredPairs() {

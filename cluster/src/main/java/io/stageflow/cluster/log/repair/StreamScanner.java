@@ -23,6 +23,7 @@ import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.util.SequenceSet;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -226,6 +227,9 @@ public final class StreamScanner implements StreamRecovery {
                 addRecords(stream, nodeId, response.getMapEpoch(), response.getCopiesList(), isSealed, records));
         records.keySet().removeIf(stream.checkpoint::contains);
         if (isSealed) {
+            if (responses.values().stream().anyMatch(ScanResponse::getHasIndexGap)) {
+                requireDurableRecords(stream, records.keySet());
+            }
             detectLostPredecessor(stream, records);
         }
         if (stream.hasLostPair && isSealed) {
@@ -274,6 +278,18 @@ public final class StreamScanner implements StreamRecovery {
                             .addCopy(location, holderMapEpoch);
                 }
             }
+        }
+    }
+
+    /** Fails if a record that the writer knew to be durable is neither finished nor in {@code foundSequences}. */
+    private static void requireDurableRecords(KnownStream stream, Set<Long> foundSequences) {
+        SequenceSet knownSequences = stream.checkpoint.copy();
+        foundSequences.forEach(knownSequences::add);
+        long sequence = knownSequences.findNextAbsent(1);
+        if (!stream.isClosed && !stream.hasLostPair && stream.durableSequences.contains(sequence)) {
+            MessageId messageId = new MessageId(stream.streamId, sequence);
+            LOGGER.warn("The takeover awaits messageId={}, which a read error may have hidden", messageId);
+            throw new UnavailableException("a read error may have hidden messageId=" + messageId);
         }
     }
 

@@ -153,6 +153,7 @@ public final class LogReplica {
                 ? context.streams().persistStream(stream)
                 : CompletableFuture.completedFuture(null);
         return fenced.thenCompose(_ -> context.store().queryIndex(Priority.ACCEPTED, index -> {
+            response.setHasIndexGap(context.store().indexGaps.hasGap());
             for (int copysetId : stream.copysetIds) {
                 for (int excludedSlot = 0; excludedSlot < Placement.COPYSET_SIZE; excludedSlot++) {
                     RecordLocation start = new RecordLocation(copysetId, excludedSlot, false, firstUnfinished);

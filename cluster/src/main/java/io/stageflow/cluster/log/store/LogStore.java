@@ -71,6 +71,7 @@ public final class LogStore {
     private final TaskExecutor writeExecutor;
     public final TaskExecutor readExecutor;
     public final SegmentInspector inspector;
+    public final IndexGaps indexGaps;
     public final StoredBlocks storedBlocks;
     private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
     private Consumer<BatchHeader> corruptionListener = _ -> {};
@@ -95,15 +96,17 @@ public final class LogStore {
         index = new LogIndex(
                 environment.getKeyValueStore(),
                 Math.min(MAX_RECENT_BATCH_BYTES, MemoryShare.MESSAGE_LOG.getBytes(environment) / 4));
-        reader = new SegmentReader(
-                segments,
-                index,
-                environment.getEventLoop()::getNanoTime,
-                batch -> environment.getEventLoop().execute(() -> corruptionListener.accept(batch)));
         reserve = new DiskReserve(environment.getDisk(), environment.getMemoryBudgetBytes());
         sparseSegments = new SparseSegments(segments, index, reserve);
         writeExecutor = environment.createBlockingExecutor("log-write", 1);
         readExecutor = environment.createBlockingExecutor("log-read", environment.getReadThreadCount());
+        indexGaps = new IndexGaps(environment, segments, index, readExecutor, writeExecutor);
+        reader = new SegmentReader(
+                segments,
+                index,
+                indexGaps,
+                environment.getEventLoop()::getNanoTime,
+                batch -> environment.getEventLoop().execute(() -> corruptionListener.accept(batch)));
         inspector = new SegmentInspector(environment, segments, index, readExecutor, writeExecutor);
         storedBlocks = new StoredBlocks(environment, segments, index, reader, readExecutor);
         environment.getMetrics().registerCounter("log_written_bytes", "Record bytes that this node stored", () ->
@@ -117,15 +120,17 @@ public final class LogStore {
         index.upgradeFormat();
         long position = index.getPosition();
         try {
-            segments.replayEntries(position, batch -> index.getBatch(batch) != null, (entry, entryPosition) -> {
-                IndexUpdate update = new IndexUpdate(index);
-                update.addEntry(entry, entryPosition);
-                // The position names the segment, so that its id is not used again if its file is deleted.
-                update.commit(Math.max(position, entryPosition >>> 32 << 32));
-            });
+            segments.replayEntries(
+                    position, indexGaps::addGap, batch -> index.getBatch(batch) != null, (entry, entryPosition) -> {
+                        IndexUpdate update = new IndexUpdate(index);
+                        update.addEntry(entry, entryPosition);
+                        // The position names the segment, so that its id is not used again if its file is deleted.
+                        update.commit(Math.max(position, entryPosition >>> 32 << 32));
+                    });
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot replay the message log", exception);
         }
+        indexGaps.loadGaps();
         index.changedSegmentIds.addAll(listSegmentIds());
         checkFreeSpace();
         return index.listStreams();
@@ -266,6 +271,7 @@ public final class LogStore {
             long sizeBytes = 0;
             for (long segmentId : segmentIds) {
                 sizeBytes += reader.deleteSegment(segmentId);
+                indexGaps.removeGap(segmentId);
             }
             return sizeBytes;
         });

@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -80,8 +81,16 @@ final class SegmentFiles {
         this.disk = disk;
     }
 
-    /** Visits the entries from {@code startPosition} on, after making them durable. */
-    void replayEntries(long startPosition, Predicate<BatchHeader> isIndexed, EntryVisitor visitor) throws IOException {
+    /**
+     * Visits the entries from {@code startPosition} on, after making them durable. {@code gapListener} gets each
+     * segment's failed reads before the next segment is visited.
+     */
+    void replayEntries(
+            long startPosition,
+            BiConsumer<Long, List<MonitoredFile.FailedRead>> gapListener,
+            Predicate<BatchHeader> isIndexed,
+            EntryVisitor visitor)
+            throws IOException {
         activeSegmentId = startPosition >>> 32;
         for (long segmentId : listSegmentIds()) {
             knownSizes.put(segmentId, readSizeBytes(segmentId));
@@ -90,10 +99,22 @@ final class SegmentFiles {
                 try (DiskFile file = openSegment(segmentId << 32)) {
                     rewriteTail(file);
                     disk.syncDirectory(DIRECTORY);
-                    replaySegment(
-                            file, Math.max(startPosition, segmentId << 32 | PREFIX_SIZE_BYTES), isIndexed, visitor);
+                }
+                List<MonitoredFile.FailedRead> failedReads =
+                        replaySegment(Math.max(startPosition, segmentId << 32 | PREFIX_SIZE_BYTES), isIndexed, visitor);
+                if (!failedReads.isEmpty()) {
+                    gapListener.accept(segmentId, failedReads);
                 }
             }
+        }
+    }
+
+    /** Visits the entries of one segment from {@code startPosition} on, and returns the reads that failed. */
+    List<MonitoredFile.FailedRead> replaySegment(
+            long startPosition, Predicate<BatchHeader> isIndexed, EntryVisitor visitor) throws IOException {
+        try (MonitoredFile file = new MonitoredFile(openSegment(startPosition))) {
+            replayFile(file, startPosition, isIndexed, visitor);
+            return file.listFailedReads();
         }
     }
 
@@ -295,8 +316,7 @@ final class SegmentFiles {
      * salvages the batches that have an invalid record or follow an invalid header. Catch-up and repair restore what is
      * missing.
      */
-    private void replaySegment(
-            DiskFile file, long startPosition, Predicate<BatchHeader> isIndexed, EntryVisitor visitor)
+    private void replayFile(DiskFile file, long startPosition, Predicate<BatchHeader> isIndexed, EntryVisitor visitor)
             throws IOException {
         ByteBuffer fileHeader = ByteBuffer.wrap(readBytes(file, 0, PREFIX_SIZE_BYTES));
         int version = fileHeader.getInt(4);

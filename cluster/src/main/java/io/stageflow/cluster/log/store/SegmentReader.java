@@ -24,6 +24,7 @@ final class SegmentReader {
 
     private final SegmentFiles segments;
     private final LogIndex index;
+    private final IndexGaps indexGaps;
     private final ReadFailures readFailures;
     private final Consumer<BatchHeader> corruptionListener;
     /** Keeps a segment from being deleted between an index lookup and the read that follows it. */
@@ -32,9 +33,14 @@ final class SegmentReader {
     private final LinkedHashMap<Long, DiskFile> idleFiles = new LinkedHashMap<>();
 
     SegmentReader(
-            SegmentFiles segments, LogIndex index, LongSupplier nanoClock, Consumer<BatchHeader> corruptionListener) {
+            SegmentFiles segments,
+            LogIndex index,
+            IndexGaps indexGaps,
+            LongSupplier nanoClock,
+            Consumer<BatchHeader> corruptionListener) {
         this.segments = segments;
         this.index = index;
+        this.indexGaps = indexGaps;
         this.readFailures = new ReadFailures(nanoClock);
         this.corruptionListener = corruptionListener;
     }
@@ -191,13 +197,15 @@ final class SegmentReader {
         private @Nullable IndexedBatch lastBatch;
         private @Nullable DiskFile file;
         private long segmentId;
+        /** Read before the index, since a gap ends after its entries are added. */
+        private final boolean hasIndexGap = indexGaps.hasGap();
 
         byte[] readRecord(RecordLocation location, boolean isRaw) throws IOException {
             IndexedBatch batch =
                     lastBatch != null && location.isIn(lastBatch.getHeader()) ? lastBatch : index.findBatch(location);
             lastBatch = batch;
             if (batch == null) {
-                return LogStore.NO_RECORD;
+                return hasIndexGap && !isRaw ? LogStore.UNREADABLE_RECORD : LogStore.NO_RECORD;
             }
             BatchHeader header = batch.getHeader();
             int recordIndex = location.getIndexIn(header);
