@@ -45,6 +45,10 @@ public final class SimulatedDisk implements Disk {
     private long slowdownEndNanos = Long.MAX_VALUE;
     private double syncFailureProbability;
     private long syncCount;
+
+    /** Whether a write or a sync of this disk or its key-value store has failed. Each start resets it. */
+    boolean hasInjectedError;
+
     private boolean isWritable = true;
     private int operationsUntilInterruption;
     private @Nullable Runnable interruption;
@@ -283,7 +287,9 @@ public final class SimulatedDisk implements Disk {
     boolean attemptSync() {
         beginMutation(SYNC_NANOS);
         syncCount++;
-        return random.nextDouble() >= syncFailureProbability;
+        boolean isSynced = random.nextDouble() >= syncFailureProbability;
+        hasInjectedError |= !isSynced;
+        return isSynced;
     }
 
     private void beginMutation(long durationNanos) {
@@ -334,6 +340,7 @@ public final class SimulatedDisk implements Disk {
             int writableBytes = Math.clamp(content.getSizeBytes() - offset + getFreeBytes(), 0, source.remaining());
             if (writableBytes < source.remaining()) {
                 content.write(offset, source.slice(source.position(), writableBytes));
+                hasInjectedError = true;
                 throw new IOException("No space left on device");
             }
             content.write(offset, source);

@@ -149,6 +149,7 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     /** Acts as an I/O error in a background flush or compaction. */
     public void failInBackground() {
         hasFailed = true;
+        disk.hasInjectedError = true;
     }
 
     public void setStalled(boolean isStalled) {
@@ -169,6 +170,7 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     private void checkWriteStatus() {
         WriteStatus status = probeWrite();
         if (status != WriteStatus.WRITABLE) {
+            disk.hasInjectedError = true;
             throw new UncheckedIOException(new IOException("The key-value store has writeStatus=" + status));
         }
     }

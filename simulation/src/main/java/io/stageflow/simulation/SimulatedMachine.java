@@ -96,6 +96,7 @@ public final class SimulatedMachine<N> {
         if (process != null) {
             throw new IllegalStateException("nodeId=" + getNodeId() + " is already running");
         }
+        disk.hasInjectedError = false;
         SimulatedProcess newProcess = new SimulatedProcess(this);
         process = newProcess;
         endpoint.attachProcess(newProcess);
@@ -103,6 +104,11 @@ public final class SimulatedMachine<N> {
             N newNode = nodeFactory.apply(newProcess);
             node = newProcess.isAlive() ? newNode : null;
         }));
+    }
+
+    /** Whether the running or last process has met an injected failure of a write or a sync. */
+    public boolean hasInjectedWriteError() {
+        return disk.hasInjectedError;
     }
 
     /** Ends the process as SIGKILL does: peers see their connections close, and unsynced file writes survive. */

@@ -244,6 +244,7 @@ final class ScenarioCluster {
         boolean isExpected = cause instanceof NodeExcludedException
                 ? isRetired(machine)
                 : faultyDiskNodeIds.get(machine.getNodeId())
+                        && machine.hasInjectedWriteError()
                         && (cause instanceof RestartRequiredException
                                 || (startingNodeIds.get(machine.getNodeId())
                                         && (cause instanceof IOException || cause.getCause() instanceof IOException)));

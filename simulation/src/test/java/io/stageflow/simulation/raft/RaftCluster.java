@@ -106,7 +106,10 @@ final class RaftCluster {
 
     /** Any other halt fails the test. The restart itself may meet the failing disk. */
     private void restartAfterStoreFailure(SimulatedMachine<Node> machine, Throwable cause) {
-        if (!(isRestarting ? cause instanceof UncheckedIOException : cause instanceof RestartRequiredException)) {
+        if (!machine.hasInjectedWriteError()
+                || !(isRestarting
+                        ? cause instanceof UncheckedIOException
+                        : cause instanceof RestartRequiredException)) {
             simulation.reportFailure("nodeId=" + machine.getNodeId() + " halted: " + cause, cause);
         }
         simulation.schedule(Duration.ZERO, () -> {
