@@ -28,3 +28,21 @@ Both cases need all holders to stop within those 2 s, as well as two damaged cop
 **Tests.** `DamagedPredecessorTest`, four cases.
 
 **Cost.** About 3 bytes per batch and 2 per group commit, in fields that earlier builds ignore. A start reads the unindexed headers twice.
+
+## The last group commit
+
+**Symptom.** With one damaged record in each copy of that commit's batch, all its accepted records were lost, even if each was intact on one disk.
+
+**Fix.** A start indexes each intact record of such a batch as a copy: a batch of one record, at the same bytes. It does the same for the batches behind a damaged
+header of that commit. Readers already searched for copies. A scan now lists them too, and a takeover uses one if it finds no original.
+
+**Rejected, from reading.** Indexing parts of the batch as originals: repair identifies a batch by its last record, and would take a part for the whole. A marker after each
+sync: it survives a kill but not a power loss, unless each acknowledgment waits for a second sync.
+
+**Tests.** `DamagedPredecessorTest.damageInTheLastCommitLosesNoOtherRecordOfItsBatch` and `.damageToDifferentRecordsOfTheLastCommitLosesNothing`. Both failed first.
+
+**Still open.** A record that is damaged in both copies of that commit, or whose entry header is, leaves the same bytes as two torn writes. `list-lost` does not name it, and
+a successor in the same commit is not delivered. `.recordWithTwoDamagedCopiesInTheLastCommitIsListed` is an expected failure.
+
+**Cost.** A scan makes twice as many index seeks. The intact records of a torn batch, which got no reply, can now be delivered. Compacting a segment with such
+copies scans the whole index once.

@@ -16,3 +16,9 @@ which costs a round trip per record.
 The delay loses nothing and ends by itself.
 
 **Test.** `InterruptedTakeoverTest.takeoverAfterAnInterruptedOneEndsInTime`, an expected failure.
+
+## Only the stages run one record at a time
+
+The cause above was incomplete. Each record also waited for its read, and for its copy to a live pair with two syncs. Neither runs application code, so they now overlap,
+64 at a time. 100 records with a round trip of 40 ms took 11.1 s before, and now take 3.9 s.
+`InterruptedTakeoverTest.takeoverAfterAnInterruptedOneAwaitsOnlyTheRegistrations` failed first. The registrations alone still exceed 3 s.

@@ -25,3 +25,9 @@ An item that does kill the JVM still ends several processes (KB28).
 While stages run in the node's JVM, the two cannot both be fixed. A process that is killed during a call leaves the same disk and the same messages as one that the call has killed.
 Any number of deaths after which the fallback is taken is therefore both the number of processes that a fatal item kills and the number of unrelated kills that condemn an innocent one.
 The two expected failures of `ProcessDeathTest` run the same faults and demand opposite results. A fix needs a separate process for suspect items, which was not attempted.
+
+## Kills during a takeover that waits for a service
+
+A record that waited for an unavailable service stayed registered for the whole outage, so two kills of a holder gave it the fallback. The takeover now withdraws
+that registration while `OutageDetector` reports the wait, as outboxes already did. `TakeoverAttemptTest.killsOfAHolderDuringAKnownOutageDoNotCount` failed first.
+The cost is two exchanges per outage, and one uncounted exit if the record kills the process within 250 ms after it.

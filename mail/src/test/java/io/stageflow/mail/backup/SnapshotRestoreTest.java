@@ -8,6 +8,7 @@ import com.unboundid.ldap.listener.InMemoryDirectoryServer;
 import com.unboundid.ldap.listener.InMemoryDirectoryServerConfig;
 import com.unboundid.ldap.listener.InMemoryListenerConfig;
 import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyDirectory;
@@ -187,6 +188,16 @@ class SnapshotRestoreTest {
         writeBackup(KeyShard.ALL);
 
         assertThat(reports).anyMatch(report -> report.contains("has no copy left"));
+    }
+
+    @Test
+    void reportsNoLossForAnUnreadableMessage() throws Exception {
+        original.deliverMessage(ANN);
+        original.runtime.setReadFailure(0, new BodyUnreadableException("read error"));
+        writeBackup(KeyShard.ALL);
+        assertThat(reports)
+                .anyMatch(report -> report.contains("cannot read"))
+                .noneMatch(report -> report.contains("no copy left"));
     }
 
     @Test
