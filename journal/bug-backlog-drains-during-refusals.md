@@ -6,8 +6,11 @@ A node that is slightly overloaded stops refusing soon after it defers its index
 credit, until the refusals returned. An overload now outlasts its refusals by a tenth of the backlog's age, up to 3 s.
 `DeferredRunnerTest.keepsTheBacklogWhileRefusalsRecur` refuses in every other second. Before the change, its backlog fell from 34,896 to 563.
 
-**The bug stays open.** A recent backlog still drains between refusals (`keepsARecentBacklogWhileRefusalsRecur`, an expected failure). A fixed hold
-was not tried: at the peak, each short refusal would leave the CPU idle for 3 s.
+**The bug stays open.** A recent backlog still drains between refusals (`keepsARecentBacklogWhileRefusalsRecur`, an expected failure).
+
+**A fixed hold of 3 s passes that test, but gains no goodput.** Five nodes of `ClosedLoopTest`'s model, one at 10% speed, got 1.2 times peak for 180 s. Periods of 20 s had
+92-94% of peak with the present hold, and 90-95% with the fixed one; own share is 82%. Without a slow node, 0.95 times peak gave 94.7% and 94.2%. The fixed hold was not kept,
+because each short refusal could leave the CPU idle for 3 s. The model does not reproduce the 75%, so the draining may not be its cause.
 
 `bench stragglers --nodes 5 --pin --cgroup DIR --node-cores 0.5 --heap-mib 1024 --check-one-in 97 --warm-up 50s --duration 30s` ran alternately on one 32-core
 machine. The default warm-up and phases did not fit its time limit. The new build had this change and that for [slow partitions](bug-slow-copyset-starves-mail.md).

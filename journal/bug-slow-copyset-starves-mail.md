@@ -52,6 +52,16 @@ Writers accept a partition's mail for 3.4 s after it stops answering, so that an
 of work before any writer can tell a slow partition from an election. No order of service shortens it. `appliesTheRequestsOfTheOnsetWithinThirtySeconds` is the
 expected failure. Untried: refusing IMAP logins on a starved node, whose sessions took 1.4% of a core beside the event loop's 1.9%.
 
+Two attempts refused earlier. Each ran that test's load for 80 s, with one seed:
+
+| A partition is late | Oldest request, s | Delivered |
+|---|---|---|
+| After 2.5 s (kept) | 79, and rising | 1,221 |
+| As soon as a delivery is overdue, if the writer knows two members as slow | 47 | 823 |
+| As soon as a delivery is overdue | 47 | 823 |
+
+Neither meets 30 s, and both deliver a third less. The first cannot help a large cluster, where few writers get the members' heartbeats. The second would refuse mail in each election.
+
 ## Cost
 
 No format or message changes. After a commit of over 2 s, a partition has 32 KiB in flight, and more than 256 KiB again after 15 s. The first version of the window
@@ -75,4 +85,5 @@ The peaks were assumed, so no run is valid. The first old run waited 699 s for t
 | `storm`: goodput per second | 1,866; 3,207; 3,230 | 2,641; 3,290; 2,955 |
 
 **The onset is no shorter, and the new verdict failed the third run.** Neither build starved mail at this size, so only the simulation shows the fix.
-Two storms of the new build were 8% and 18% slower than the old build's undisturbed ones. The cause is unknown.
+Two storms of the new build were 8% and 18% slower than the old build's undisturbed ones. Three later pairs of 90 s, with measured peaks, did not repeat that:
+f90235a4 had 2,677, 2,400 and 3,242 against 2,794, 2,325 and 3,061 (an invalid run). Goodput follows the share of spam in the accepted mail, which was 50-68%.

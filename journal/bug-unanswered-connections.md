@@ -14,7 +14,10 @@ One of three real nodes had 0.05 cores and got 1,000 connections a second from r
 | Before | 68, 2, 7, 21, 13, 20, 29 | 23, 33, 11, 23 |
 | After | 100 in all seven | 100 in all four |
 
-In both runs, the healthy node's oldest undelivered message was about 1 s at most, sampled every 5 s. The slow node's own was not sampled.
+In both runs, the healthy node's oldest undelivered message was about 1 s at most, sampled every 5 s.
+
+At 1,800 connections a second, the CPU is the bound: 31-51% were answered after the first 10 s, against 0-26% before. The slow node's own oldest message was
+then about 1 s at most in both builds, in 13 and 15 samples.
 
 **Test.** `OverloadTest.slowNodeIsNeededForAMajorityOnlyWhileAPartnerIsSlowOrDown` checks the signal. Only the run above checks that the accept thread follows it.
 
