@@ -13,4 +13,5 @@ memory that a selection holds. The search cache is dropped first. Then SELECT is
 **Cost.** The content pool shrinks from 6.25% to 5% of the budget. A node can refuse a SELECT that it used to accept. A search whose cache
 was dropped makes one more query per 262,144 messages. The time of commands was not measured.
 
-**Not covered.** The set of UIDs that a running command names is still unpacked and has no reservation.
+**Not covered.** The set of UIDs that a running command names is still unpacked and has no reservation, nor has the snapshot that a SELECT reads.
+`reservesMemoryForTheUidsOfARunningCommand` shows the first as an expected failure. No fix was tried.

@@ -14,3 +14,6 @@ One operation for all messages would be unbounded. A MOVE that is refused midway
 **Tests.** `PartialMoveTest`; `FailedCommandTest` (`move*`, `rename*`).
 
 **Cost.** One more query per RENAME of INBOX. In an outage these commands end up to 40 s later.
+
+**Open.** `PartialMoveTest.transfersAllMessagesOrNoneToARenamedTarget` shows the remainder for all three commands, as an expected failure.
+Once the first batch has been seen and the target is gone, the command can neither finish nor undo it. RFC 6851 3.3 allows that for MOVE.

@@ -22,3 +22,14 @@ connection. One more query per batch of a FETCH while command memory is scarce.
 
 **Not covered.** The reads of an outage's first 6 s still wait for their timeout. A shorter one would fail downloads whenever two disks are slow.
 A search of a large folder keeps its memory if the partition fails during it.
+
+**A failed attempt at the first 6 s.** A FETCH that had waited 250 ms for a body gave up its content memory to waiting sessions, and read the body
+again once it had memory. 60 sessions fetched 200 kB each from an in-process server with 12 MiB, whose stub reader had a timeout of 5 s. One run each:
+
+| Reader | Another account's NOOP, before and after | Successful FETCH commands | Most concurrent reads |
+|---|---|---|---|
+| Silent | 4.8 s, 0.5 s | 0, 0 | 15, 60 |
+| One read per 200 ms | 8.8 s, 0.5 s | 60, 1 | 15, 59 |
+
+The memory is also the only limit on concurrent reads. Without it, a slow disk's queue exceeds the timeout, and nearly every download fails.
+That is worse than the delay, so the change was dropped.

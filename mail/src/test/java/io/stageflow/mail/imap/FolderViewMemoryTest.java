@@ -10,6 +10,7 @@ import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Random;
@@ -66,6 +67,26 @@ class FolderViewMemoryTest {
             client.runCommand("SELECT Junk");
 
             assertThat(examineUids(fixture, otherClient, uids)).contains("tag OK");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB55", message = "reserved bytes during a FETCH of a fragmented folder")
+    void reservesMemoryForTheUidsOfARunningCommand(@TempDir Path directory) throws IOException {
+        try (ImapFixture fixture = new ImapFixture(directory)) {
+            Client client = fixture.selectInbox();
+            examineUids(fixture, client, createRandomUids(UID_RANGE_COUNT));
+            CompletableFuture<Long> reservedBytes = new CompletableFuture<>();
+            fixture.requests.interceptQuery(StateQuery::hasMessages, _ -> {
+                reservedBytes.complete(fixture.resources.contentMemory.getUsedAmount()
+                        + fixture.resources.commandMemory.getUsedAmount());
+                return ImapFixture.createUnavailableReply();
+            });
+            client.tryCommand("FETCH 1:* FLAGS");
+
+            assertThat(reservedBytes.resultNow())
+                    .as("reserved bytes during a FETCH of a fragmented folder")
+                    .isGreaterThanOrEqualTo(UID_RANGE_COUNT * UID_RANGE_SIZE_BYTES);
         }
     }
 
