@@ -16,8 +16,8 @@ import java.util.List;
  * {@code dovecot-uidlist} for a long time, so only these files tell it from a file that is missing in a copy.
  */
 final class DovecotIndex {
-    private static final int INDEX_VERSION = 7;
-    private static final int LOG_VERSION = 1;
+    static final int INDEX_VERSION = 7;
+    static final int LOG_VERSION = 1;
 
     /** The types of log records for an expunge that has happened. One that was only requested lacks the high bit. */
     private static final int EXPUNGED_RANGES = 0x1000cd91;
@@ -79,8 +79,7 @@ final class DovecotIndex {
         long remainingBytes = Short.toUnsignedLong(Short.reverseBytes(input.readShort())) - Integer.BYTES;
         while (remainingBytes >= 0) {
             input.skipNBytes(remainingBytes);
-            // The size of a record is big-endian, in units of 4 bytes and with 7 bits per byte.
-            long sizeBytes = 4L * Integer.compress(input.readInt(), 0x7f7f7f7f);
+            long sizeBytes = decodeRecordSize(input.readInt());
             long type = readUnsignedInt(input) & TYPE_MASK;
             remainingBytes = sizeBytes - 2 * Integer.BYTES;
             for (; type == EXPUNGED_RANGES && remainingBytes > 0; remainingBytes -= 2 * Integer.BYTES) {
@@ -91,6 +90,11 @@ final class DovecotIndex {
                 input.skipNBytes(GUID_BYTES);
             }
         }
+    }
+
+    /** The size of a log record is big-endian, in units of 4 bytes and with 7 bits per byte. */
+    static int decodeRecordSize(int encodedSize) {
+        return 4 * Integer.compress(encodedSize, 0x7f7f7f7f);
     }
 
     private static long readUnsignedInt(DataInputStream input) throws IOException {

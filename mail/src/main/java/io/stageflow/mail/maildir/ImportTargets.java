@@ -5,6 +5,7 @@ import io.stageflow.mail.mailbox.ImportRecords;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.proto.FolderEntry;
+import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.ImportProgress;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
@@ -14,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds what earlier imports made of each folder of a Maildir, although it has since been renamed on either side, or
@@ -61,9 +64,11 @@ final class ImportTargets {
                     || hasGuid(getSourceName(entry), guid)) {
                 continue;
             }
+            if (folder.equals(Folders.JUNK) && !source.getSourceName().equals(folder.getName())) {
+                return Optional.of(moveImportFromJunk(source.getSourceName()));
+            }
             if (!folder.getName().equals(entry.getValue().getSourceName())
                     || folder.equals(Folders.INBOX)
-                    || folder.equals(Folders.JUNK)
                     || client.findFolder(source.getSourceName()).isPresent()) {
                 return Optional.of(folder);
             }
@@ -76,6 +81,52 @@ final class ImportTargets {
                     folder.toBuilder().setName(source.getSourceName()).build());
         }
         return Optional.empty();
+    }
+
+    /** Junk cannot be renamed, so its imported messages and its progress move to the folder {@code name}. */
+    private FolderEntry moveImportFromJunk(String name) throws IOException {
+        int junkId = Folders.JUNK.getFolderId();
+        FolderState junk = client.peekState(junkId).getState();
+        ImportProgress progress = ImportRecords.getProgress(junk);
+        // Fails before any change if the stage version cannot replace a progress.
+        client.executeCommand(ImportRecords.createReplacement(junkId, junk, progress));
+        if (client.findFolder(name).isEmpty()) {
+            client.executeCommand(MailboxCommand.newBuilder().setCreateFolder(name));
+        }
+        int targetId = client.findFolderId(name, MailboxReply.Status.NO_SUCH_TARGET);
+        FolderState target = client.peekState(targetId).getState();
+        if (target.getSourceUidValidity() != 0
+                || !target.getRestoredSourceName().isEmpty()) {
+            throw new IOException(
+                    "it was imported as Junk, and folder=%s has another source. Rename that folder.".formatted(name));
+        }
+        MailboxClient.splitBatches(client.readUids(junkId))
+                .forEach(uids -> client.executeCommand(MailboxCommand.newBuilder()
+                        .setFolderId(junkId)
+                        .setIsFromImport(true)
+                        .addAllUids(uids)
+                        .setMoveToFolderId(targetId)));
+        client.executeCommand(ImportRecords.createReplacement(
+                targetId, target, progress.toBuilder().setSourceName(name).build()));
+        client.executeCommand(ImportRecords.createReplacement(junkId, junk, ImportProgress.getDefaultInstance()));
+        readProgress();
+        return FolderEntry.newBuilder().setName(name).setFolderId(targetId).build();
+    }
+
+    /** Returns {@code sources} with the renamed ones first, because a rename would also move new subfolders. */
+    List<MaildirFolder> orderSources(List<MaildirFolder> sources) {
+        Map<Boolean, List<MaildirFolder>> sourcesByIsRenamed =
+                sources.stream().collect(Collectors.partitioningBy(this::isRenamed));
+        return Stream.of(true, false)
+                .flatMap(isRenamed -> sourcesByIsRenamed.getOrDefault(isRenamed, List.of()).stream())
+                .toList();
+    }
+
+    private boolean isRenamed(MaildirFolder source) {
+        return progressByFolder.entrySet().stream()
+                .anyMatch(entry -> !getSourceName(entry).equals(source.name())
+                        && containsGuid(
+                                entry.getValue(), guidsBySource.computeIfAbsent(source, ImportTargets::readGuid)));
     }
 
     /** Returns the source of the mailbox's folder {@code name}, unless that is the one with {@code guid}. */

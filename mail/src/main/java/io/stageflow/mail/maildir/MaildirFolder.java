@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 /** One directory of a {@link MaildirTree}, and the flags in the names of its files. */
 record MaildirFolder(String name, Path directory) {
     static final int MAX_KEYWORD_COUNT = 26;
+
+    static final String KEYWORD_PATTERN = "[!-~&&[^(){%*\"\\\\\\]]]{1,100}";
     private static final String KEYWORDS_FILE = "dovecot-keywords";
 
     static String formatFlags(StoredMessage message, BitSet keywordNumbers) {
@@ -49,7 +51,7 @@ record MaildirFolder(String name, Path directory) {
     Map<Integer, String> readKeywords() throws IOException {
         Map<Integer, String> keywords = new TreeMap<>();
         for (String line : readLines(directory.resolve(KEYWORDS_FILE))) {
-            if (!line.matches("[0-9]{1,2} [!-~&&[^(){%*\"\\\\\\]]]{1,100}")) {
+            if (!line.matches("[0-9]{1,2} " + KEYWORD_PATTERN)) {
                 throw new IOException(
                         "file=" + directory.resolve(KEYWORDS_FILE) + " has a line that is not a number and a keyword");
             }

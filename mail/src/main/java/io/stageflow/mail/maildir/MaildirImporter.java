@@ -78,7 +78,7 @@ public final class MaildirImporter {
         }
         exportedMailbox = String.join("", MaildirFolder.readLines(tree.getExportMarker()));
         ImportTargets targets = new ImportTargets(client, folders);
-        for (MaildirFolder folder : folders) {
+        for (MaildirFolder folder : targets.orderSources(folders)) {
             if (!importFolderOnce(targets, folder)) {
                 return createProgress(/* isComplete= */ false);
             }
@@ -159,7 +159,7 @@ public final class MaildirImporter {
                         "the file of uid=%d is missing, and Dovecot's index records no expunge. Finish the copy and import again, or pass --assume-expunged."
                                 .formatted(uid));
             }
-            return commitFile(command, uid, file, source.parseFlags(file));
+            return commitFile(command, uid, file, source.parseFlags(uid, file));
         });
         session.awaitCommits();
         if (isComplete) {

@@ -42,7 +42,7 @@ final class SourceChanges {
                 unknownUids.add(uid);
             } else {
                 entries.add((uid << FLAG_INDEX_BITS)
-                        + flagIndexes.computeIfAbsent(source.parseFlags(file), _ -> flagIndexes.size()));
+                        + flagIndexes.computeIfAbsent(source.parseFlags(uid, file), _ -> flagIndexes.size()));
             }
             return true;
         });

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ final class SourceFolder {
     private final Path directory;
     private final boolean assumesExpunges;
     private final Map<Integer, String> keywords;
+    /** The keywords that file names cannot hold. */
+    private final Map<String, SequenceSet> uidsByIndexKeyword;
+
     private final MessageFileIndex files;
     private @Nullable MessageFileIndex rescannedFiles;
     private @Nullable SequenceSet expungedUids;
@@ -35,14 +39,24 @@ final class SourceFolder {
         uidList = new UidList(directory);
         files = new MessageFileIndex(directory);
         keywords = folder.readKeywords();
+        uidsByIndexKeyword = keywords.size() < MaildirFolder.MAX_KEYWORD_COUNT
+                ? new TreeMap<>()
+                : DovecotKeywords.readKeywords(directory, uidList.getUidValidity());
+        keywords.values().forEach(uidsByIndexKeyword::remove);
     }
 
     boolean hasFiles() {
         return !files.isEmpty();
     }
 
-    FlagSet parseFlags(Path file) {
-        return MaildirFolder.parseFlags(file, keywords);
+    FlagSet parseFlags(long uid, Path file) {
+        FlagSet.Builder flags = MaildirFolder.parseFlags(file, keywords).toBuilder();
+        uidsByIndexKeyword.forEach((keyword, uids) -> {
+            if (uids.contains(uid)) {
+                flags.addKeywords(keyword);
+            }
+        });
+        return flags.build();
     }
 
     /** Visits the unexpunged messages above {@code previousUid} in order. Returns false if the visitor did. */

@@ -137,6 +137,57 @@ class RepeatedTransferTest {
         assertMessageCount("Work", 3);
     }
 
+    /** In the index, which Dovecot 2.3.19 wrote, UID 1 has k0 to k27. The log removes k27 and flags UID 2. */
+    @Test
+    void importReadsFurtherKeywordsFromDovecotsIndex() throws Exception {
+        writeFolder("", "V1799502936", 2);
+        Files.write(
+                maildir.resolve("dovecot-keywords"),
+                IntStream.range(0, 26).mapToObj("%d k%<d"::formatted).toList());
+        for (String name : List.of("dovecot.index", "dovecot.index.log")) {
+            try (var content = getClass().getResourceAsStream("/dovecot/" + name)) {
+                Files.copy(content, maildir.resolve(name));
+            }
+            importMaildir();
+
+            assertThat(runCommand("FETCH 1:2 FLAGS"))
+                    .isEqualTo(
+                            name.endsWith(".log")
+                                    ? "* 1 FETCH (FLAGS (k26))\n* 2 FETCH (FLAGS (late))\n"
+                                    : "* 1 FETCH (FLAGS (k26 k27))\n* 2 FETCH (FLAGS ())\n");
+        }
+    }
+
+    @Test
+    void importFollowsTheRenameOfJunk() throws Exception {
+        writeFolder(".Junk", "V8 Gaa", 1);
+        importMaildir();
+        runCommand("APPEND Junk {1+}\na");
+        Files.move(maildir.resolve(".Junk"), maildir.resolve(".Receipts"));
+        writeFolder(".Receipts", "V8 Gaa", 2);
+        writeFolder(".Junk", "V9 Gbb", 3);
+
+        assertThat(importMaildir().messageCount()).isEqualTo(4);
+        assertThat(importMaildir().messageCount()).isZero();
+        assertMessageCount("Receipts", 2);
+        assertMessageCount("Junk", 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Power", "Rent"})
+    void renameOfAParentMovesNoNewSubfolder(String childName) throws Exception {
+        writeFolder(".Bills", "V8 Gaa", 1);
+        writeFolder(".Bills.Rent", "V9 Gbb", 2);
+        importMaildir();
+        Files.move(maildir.resolve(".Bills"), maildir.resolve(".Old"));
+        Files.move(maildir.resolve(".Bills.Rent"), maildir.resolve(".Old.Rent"));
+        writeFolder(".Bills." + childName, "V10 Gcc", 3);
+
+        assertThat(importMaildir().messageCount()).isEqualTo(3);
+        assertMessageCount("Old/Rent", 2);
+        assertMessageCount("Bills/" + childName, 3);
+    }
+
     @Test
     void importFollowsRenamesBeforeItReusesTheirNames() throws Exception {
         writeFolder(".Sent", "V8 Gaa", 2);
