@@ -12,6 +12,7 @@ import io.stageflow.mail.proto.MessagePageRequest;
 import io.stageflow.mail.proto.RegisterImages;
 import io.stageflow.mail.proto.SubscriptionImage;
 import io.stageflow.server.admin.AdminServer;
+import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.util.function.Function;
@@ -23,7 +24,7 @@ import java.util.function.Function;
 record LifecycleRoutes(AdminServer server, MailboxInventory inventory, RestoreTarget target) {
     private static final byte[] NO_RESPONSE = {};
 
-    void addRoutes() {
+    void addRoutes(NodeOperations operations) {
         server.addBinaryRoute(
                 "/mailboxes/page",
                 request -> inventory.readPage(KeyCursor.parseFrom(request)).toByteArray());
@@ -72,6 +73,7 @@ record LifecycleRoutes(AdminServer server, MailboxInventory inventory, RestoreTa
             return NO_RESPONSE;
         });
         server.addBinaryRoute("/restore/batch", request -> {
+            operations.requireSlots();
             try {
                 return target.restoreBatch(request).toByteArray();
             } catch (IOException failure) {

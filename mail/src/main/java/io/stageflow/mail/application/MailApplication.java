@@ -117,7 +117,8 @@ public final class MailApplication implements Application<Envelope> {
         MailEventLog events = new MailEventLog(getEventDirectory());
         EventRoutes.addRoutes(events, nodeSettings.erasurePeriod(), services.adminServer(), services.operations());
         smtpServer = receiver.startServer(services, directory, events, certificate::getContext);
-        new MigrationRoutes(migrationDirectory, services.runtime(), directory).addRoutes(services.adminServer());
+        new MigrationRoutes(migrationDirectory, services.runtime(), directory)
+                .addRoutes(services.adminServer(), services.operations());
         MailboxInventory inventory = new MailboxInventory(
                 services.keys(),
                 services.runtime().getKeyedClient(),
@@ -131,7 +132,7 @@ public final class MailApplication implements Application<Envelope> {
                                 inventory,
                                 services.runtime().getSource(MailGraph.IMPORT_STAGE, MailGraph.ENVELOPE),
                                 directory))
-                .addRoutes();
+                .addRoutes(services.operations());
         new RetentionSweeper(inventory, retentionRules, new NodeClocks(services.operations())::readClocks).start();
         ImapResources imapResources =
                 new ImapResources(maxImapConnectionCount, nodeSettings.getFrontEndMemoryBytes(), services.metrics());

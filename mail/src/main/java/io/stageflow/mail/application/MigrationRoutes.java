@@ -9,6 +9,7 @@ import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.maildir.TransferProgress;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.server.admin.AdminServer;
+import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
@@ -24,8 +25,11 @@ public record MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime
     /** The response; {@code directory} is the absolute path on the node. */
     public record Result(String directory, TransferProgress progress) {}
 
-    void addRoutes(AdminServer server) {
-        server.addRoute("POST", "/mailbox/import", exchange -> transferMailbox(exchange, true));
+    void addRoutes(AdminServer server, NodeOperations operations) {
+        server.addRoute("POST", "/mailbox/import", exchange -> {
+            operations.requireSlots();
+            return transferMailbox(exchange, true);
+        });
         server.addRoute("POST", "/mailbox/export", exchange -> transferMailbox(exchange, false));
     }
 

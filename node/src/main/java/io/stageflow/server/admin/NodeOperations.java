@@ -89,6 +89,14 @@ public final class NodeOperations {
         return membership.getMap().formatVersion() >= FormatVersions.FORMAT_2;
     }
 
+    /** Throws an {@code IllegalArgumentException} if this node is in no copyset, and so can accept no request. */
+    public void requireSlots() {
+        if (membership.getMap().listCopysets(ownNodeId).isEmpty()) {
+            throw new IllegalArgumentException("nodeId=" + ownNodeId
+                    + " has no slots, so it cannot store messages. Run the command through another node.");
+        }
+    }
+
     public void addOperation(String name, Operation operation) {
         operations.put(name, operation);
     }
