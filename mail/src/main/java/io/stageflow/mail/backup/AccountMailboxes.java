@@ -9,6 +9,7 @@ import io.stageflow.mail.registry.RegistryTransfer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -34,6 +35,30 @@ public record AccountMailboxes(StoredMailClient client) {
                                 && RegistryTransfer.findAssignedMailbox(image).equals(Optional.of(mailbox)))
                         .flatMap(image -> describeUser(image).stream())
                         .findFirst());
+    }
+
+    /**
+     * Fails if the address of the empty {@code mailbox} has mail in an earlier mailbox without a user, as after a
+     * restore that did not identify that user. It may list all keys of the cluster.
+     */
+    public void requireNoDetachedMail(String mailbox) {
+        String address = AccountRegistry.getFirstAddress(mailbox);
+        if (address.equals(mailbox)) {
+            return;
+        }
+        List<String> mailboxes = client.streamPages(KeyCursor.newBuilder())
+                .flatMap(page -> page.getMailboxesList().stream())
+                .filter(image -> image.getFoldersList().stream()
+                        .anyMatch(folder -> folder.getSummary().getMessageCount() > 0))
+                .map(MailboxImage::getMailbox)
+                .filter(key -> AccountRegistry.getFirstAddress(key).equals(address)
+                        && findCurrentUser(key).isEmpty())
+                .toList();
+        if (!mailboxes.isEmpty()) {
+            throw new TransferException(
+                    "mailbox=%s was empty, but %s has mail in the earlier mailboxes=%s. To erase one, name it with --key."
+                            .formatted(mailbox, address, mailboxes));
+        }
     }
 
     /** Returns the mailbox in {@code backup} of the user {@code address}, whose mailbox is {@code liveMailbox} now. */

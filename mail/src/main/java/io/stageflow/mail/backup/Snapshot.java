@@ -54,7 +54,7 @@ public record Snapshot(Path directory, Header header) {
                 throw new TransferException(
                         "file=%s has the unsupported format_version=%d".formatted(file, header.formatVersion()));
             }
-            return new Snapshot(directory, header);
+            return new Snapshot(directory.toRealPath(), header);
         } catch (JacksonException failure) {
             throw new IOException("file=" + file + " is damaged", failure);
         }

@@ -90,7 +90,7 @@ public record SnapshotRestore(
                         .formatted(address, image.getMailbox()));
             }
 
-            restoreMailbox(files, image, image.getMailbox(), "", uidGap);
+            restoreMailbox(backup.computeId(), files, image, image.getMailbox(), "", uidGap);
             if (!client.channel().sendName("/restore/owner", image.getMailbox(), Boolean.class)) {
                 jobs.reportWarning(
                         "the backup does not identify the LDAP entry of mailbox=%s. If it is the present user of that address, run: directory attach %s %1$s"
@@ -107,19 +107,25 @@ public record SnapshotRestore(
         Snapshot snapshot = backup.findSnapshot(sourceMailbox);
         MailboxFiles files = MailboxFiles.locateMailbox(snapshot.directory(), sourceMailbox);
         String parentName = "Restored-" + Snapshot.formatName(snapshot.header().epochSeconds());
+        // The other shards can get new snapshots between two runs.
+        String backupId = new SnapshotSet(snapshot.directory(), List.of(snapshot)).computeId();
         jobs.startJob(
                 "mailbox=" + sourceMailbox,
-                () -> restoreMailbox(files, files.readManifest(), targetMailbox, parentName + "/", 1));
+                () -> restoreMailbox(backupId, files, files.readManifest(), targetMailbox, parentName + "/", 1));
         jobs.awaitJobs();
         return parentName;
     }
 
     private void restoreMailbox(
-            MailboxFiles files, MailboxImage image, String targetMailbox, String namePrefix, long uidGap) {
+            String backupId,
+            MailboxFiles files,
+            MailboxImage image,
+            String targetMailbox,
+            String namePrefix,
+            long uidGap) {
         Set<ByteString> intactPacks = files.findIntactPacks(image, /* readsContent= */ true);
         RestoredFolders earlierFolders = new RestoredFolders(client, client.summarizeMailbox(targetMailbox));
-        String snapshotId =
-                DigestUtils.sha256Hex(backup.computeId() + image.getMailbox()).substring(0, 16);
+        String snapshotId = DigestUtils.sha256Hex(backupId + image.getMailbox()).substring(0, 16);
         for (FolderImage folder : image.getFoldersList()) {
             FolderSummary summary = folder.getSummary();
             String description = "mailbox=%s folder=%s".formatted(image.getMailbox(), summary.getName());

@@ -1,6 +1,7 @@
 package io.stageflow.mail.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.MessageLite;
@@ -233,6 +234,51 @@ class SnapshotRestoreTest {
         assertThat(rebuilt.resolveMailbox(ANN)).isEqualTo(ANN);
     }
 
+    @Test
+    void verifiesASnapshotThroughASymbolicLink() throws Exception {
+        original.deliverMessage(ANN);
+        writeBackup(KeyShard.ALL);
+        Path link = Files.createSymbolicLink(
+                userDirectory.resolve("latest"),
+                SnapshotSet.openSnapshots(backupDirectory).directory());
+        TransferJobs jobs = new TransferJobs(1, reports::add);
+
+        SnapshotSet.openSnapshots(link).verifyFiles(jobs);
+
+        assertThat(jobs.getTotals().messageCount()).isOne();
+    }
+
+    @Test
+    void restoreOfOneMailboxIgnoresNewSnapshotsOfOtherShards() throws Exception {
+        original.deliverMessage(ANN);
+        int shardNumber = new KeyShard(1, 2).containsKey(ANN) ? 1 : 2;
+        for (int number : List.of(shardNumber, 3 - shardNumber)) {
+            writeBackup(new KeyShard(number, 2));
+            new SnapshotRestore(
+                            new StoredMailClient(rebuilt),
+                            new TransferJobs(1, reports::add),
+                            SnapshotSet.openSnapshots(backupDirectory),
+                            /* keepsUidValidity= */ true)
+                    .restoreBeside(ANN, ANN);
+        }
+
+        assertThat(rebuilt.snapshotIds).hasSize(1);
+    }
+
+    @Test
+    void erasureReportsTheMailboxThatARestoreHasDetached() throws Exception {
+        original = replaceCluster(original, formatUser(ANN, "a"));
+        original.deliverMessage(original.resolveMailbox(ANN));
+        writeBackup(KeyShard.ALL);
+        rebuilt = replaceCluster(rebuilt, formatUser(ANN, "b"));
+        restoreBackup();
+        assertThat(rebuilt.countMessages(ANN)).isZero();
+
+        assertThatThrownBy(() -> new AccountMailboxes(new StoredMailClient(rebuilt))
+                        .requireNoDetachedMail(rebuilt.resolveMailbox(ANN)))
+                .hasMessageContaining("earlier mailboxes=[" + ANN + "]");
+    }
+
     private void prepareRenameToReusedAddress() throws Exception {
         original = replaceCluster(original, formatUser(ANN, "a") + formatUser("bob@a.test", "b"));
         original.deliverMessage(original.resolveMailbox(ANN));
@@ -289,6 +335,7 @@ class SnapshotRestoreTest {
                 new InMemoryRuntime<>(Graph.fromSource("receive", Codec.of(Delivery::toByteArray, Delivery::parseFrom))
                         .addKeyedStage("mailbox-write", new RegistryStage<>(new MailboxStage())));
         final AccountRegistry registry = new AccountRegistry(this);
+        final Set<String> snapshotIds = new ConcurrentSkipListSet<>();
         final StoredDirectory directory;
         final MailboxInventory inventory;
         final RestoreTarget target;
@@ -333,6 +380,8 @@ class SnapshotRestoreTest {
         public <T> T sendName(String path, String name, Class<T> responseType) {
             return responseType.cast(
                     switch (path) {
+                        case "/mailboxes/resolve" ->
+                            directory.findMailbox(name).join().orElse("");
                         case "/restore/start" -> target.startRestore(name);
                         case "/restore/id" -> target.assignRestoreId(name);
                         case "/restore/user" -> target.checkUser(name);
@@ -385,6 +434,7 @@ class SnapshotRestoreTest {
         }
 
         private RestoreProgress restoreFolder(RestoreBatch batch) {
+            snapshotIds.add(batch.getSnapshotId());
             batch.getFolder().getMessagesList().forEach(_ -> deliverMessage(batch.getMailbox()));
             return RestoreProgress.newBuilder()
                     .setLastRestoredUid(batch.getLastUsedUid())

@@ -77,6 +77,9 @@ final class MailboxCommand {
                         .formatted(usage.name(), usage.messageCount()));
             }
             client.eraseMailbox(usage.name());
+            if (!isKey && usage.messageCount() == 0) {
+                new AccountMailboxes(client).requireNoDetachedMail(usage.name());
+            }
             admin.printResult(
                     usage,
                     () -> System.out.printf(
