@@ -127,10 +127,22 @@ public final class TakeoverCoordinator {
                 partitionIds.stream().filter(id -> id < partitionCount).toList());
     }
 
+    /** A former partner sends no heartbeat that would replace its last report. */
+    private List<Integer> listStalledPartitions(int writerNodeId) {
+        List<Integer> partitionIds = stalledPartitionIdsByWriter.getOrDefault(writerNodeId, List.of());
+        return partitionIds.isEmpty()
+                        || membership
+                                .getMap()
+                                .listPartners(environment.getNodeId())
+                                .contains(writerNodeId)
+                ? partitionIds
+                : List.of();
+    }
+
     private void checkStream(OpenStream stream) {
         int writerNodeId = stream.streamId().nodeId();
         Watch watch = watches.computeIfAbsent(stream.streamId(), Watch::new);
-        List<Integer> stalledPartitionIds = stalledPartitionIdsByWriter.getOrDefault(writerNodeId, List.of());
+        List<Integer> stalledPartitionIds = listStalledPartitions(writerNodeId);
         boolean isAbandoned = stream.isSuperseded() || stream.isUnconfirmed() || membership.isSuspected(writerNodeId);
         long nowNanos = environment.getEventLoop().getNanoTime();
         if (!watch.isSuperseded) {
@@ -161,9 +173,7 @@ public final class TakeoverCoordinator {
             int partitionId = stalledPartitionIds.get(environment.getRandom().nextInt(stalledPartitionIds.size()));
             pass = probePartition(partitionId)
                     .thenCompose(_ -> Futures.awaitDelay(environment, STALLED_WRITER_DELAY))
-                    .thenCompose(_ -> stalledPartitionIdsByWriter
-                                    .getOrDefault(writerNodeId, List.of())
-                                    .contains(partitionId)
+                    .thenCompose(_ -> listStalledPartitions(writerNodeId).contains(partitionId)
                             ? takeOverStream(stream.streamId(), watch)
                             : CompletableFuture.completedFuture(0));
         }
