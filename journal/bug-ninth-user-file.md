@@ -10,3 +10,8 @@ Dropping versions had been rejected because it can lose a removal, but a version
 **Test.** `UserFileBacklogTest.servesTheNewestFileWhileTheRegistryIsUnavailable` failed before the fix.
 
 **Cost.** One more index on the disk.
+
+**A regression (WI1)**, found by an independent tester of this fix. The argument above was wrong: an operator waits until a removal is loaded, and
+then reuses the address, so the new user got the former one's mail. A version is now replaced only if its successor still shows all its changes
+to existing users (`keepsARemovalAndARenameThatFollowAFullQueue`, which failed before). That costs a pass over the index, and repeated changes
+to one user during an outage keep indexes without a limit.

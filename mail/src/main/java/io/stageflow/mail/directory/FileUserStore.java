@@ -152,7 +152,7 @@ public final class FileUserStore implements UserStore {
         return !version.hasPosition();
     }
 
-    /** Whether the next version will be recorded. Otherwise the one after it replaces it. */
+    /** Whether the next version will be recorded. Otherwise the one after it may replace it. */
     boolean canLoadVersion() {
         return queuedVersion.countUnrecordedVersions() < MAX_UNRECORDED_VERSION_COUNT;
     }
@@ -198,7 +198,10 @@ public final class FileUserStore implements UserStore {
         }
         synchronized (versionLock) {
             UserFileVersion previous = version;
-            version = addVersion(newIndex, enqueueVersion());
+            if (previous != enqueueVersion() && !previous.isReplaceableBy(newIndex)) {
+                queuedVersion = previous;
+            }
+            version = addVersion(newIndex, queuedVersion);
             if (previous != queuedVersion) {
                 unmapLater(previous.index);
                 previous.deleteTemporaryFile();

@@ -71,6 +71,20 @@ final class UserFileVersion {
                 : 1 + (previous == null ? 0 : previous.countUnrecordedVersions());
     }
 
+    /** Whether {@code successor} also shows each removal, rename and hash change of this unrecorded version. */
+    boolean isReplaceableBy(UserIndex successor) {
+        return Objects.requireNonNull(predecessor)
+                .index
+                .streamUsers()
+                .filter(user -> !hasSameHash(index.findUser(user.getAddress()), user))
+                .flatMap(user -> Stream.concat(
+                        Stream.of(user.getAddress()), Addresses.listSpellings(user.getAddress()).stream()))
+                .flatMap(address -> Stream.concat(
+                        Stream.of(address),
+                        Stream.ofNullable(index.findEntry(address)).flatMap(alias -> alias.getTargetsList().stream())))
+                .allMatch(address -> Objects.equals(index.findEntry(address), successor.findEntry(address)));
+    }
+
     /** For a version that was replaced before its recording began. */
     void deleteTemporaryFile() throws IOException {
         Files.delete(Objects.requireNonNull(temporaryFile));

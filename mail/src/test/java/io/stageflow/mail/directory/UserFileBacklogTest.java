@@ -70,6 +70,27 @@ class UserFileBacklogTest {
     }
 
     @Test
+    void keepsARemovalAndARenameThatFollowAFullQueue() throws IOException {
+        String carol = "carol@a.test";
+        String dave = "dave@a.test";
+        String firstLines = formatUser(BOB, "first") + "\n" + formatUser(carol, "third");
+        TestNode node = new TestNode(cluster, testDirectory, firstLines);
+        cluster.deliverMessage(BOB);
+        cluster.deliverMessage(carol);
+        node.isIsolated = true;
+        for (int index = 0; index < 8; index++) {
+            node.loadFile(firstLines, "user user%d@a.test *".formatted(index));
+        }
+        node.loadFile(formatUser(carol, "third"));
+        node.loadFile(formatUser(BOB, "second"), formatUser(dave, "third"), "alias " + carol + " " + dave);
+        node.loadFile(formatUser(BOB, "second"), formatUser(dave, "fourth"), "alias " + carol + " " + dave);
+        node.isIsolated = false;
+
+        assertThat(node.logIn(BOB, "second")).isNotEqualTo(BOB);
+        assertThat(node.logIn(dave, "fourth")).isEqualTo(carol);
+    }
+
+    @Test
     void recordsTheBacklogOnceAnotherNodeHasRecordedALaterVersion() throws IOException {
         List<TestNode> nodes = loadDisjointVersions();
         for (TestNode node : nodes) {
