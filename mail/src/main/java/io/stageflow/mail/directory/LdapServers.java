@@ -1,12 +1,15 @@
 package io.stageflow.mail.directory;
 
 import com.unboundid.ldap.sdk.BindRequest;
+import com.unboundid.ldap.sdk.DN;
+import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPConnectionOptions;
 import com.unboundid.ldap.sdk.LDAPConnectionPool;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
 import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SingleServerSet;
 import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
 import java.io.IOException;
@@ -45,6 +48,7 @@ final class LdapServers implements AutoCloseable {
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LdapServers.class);
+    private static final String CHANGE_NUMBER_ATTRIBUTE = "contextCSN";
     private static final int TIMEOUT_MILLIS = 3000;
     /** Servers report a locked, disabled or expired account with any of these. */
     private static final Set<ResultCode> LOGIN_REFUSALS = Set.of(
@@ -123,18 +127,46 @@ final class LdapServers implements AutoCloseable {
         throw new IOException("no LDAP server answered: " + failures);
     }
 
-    /** Returns to the first server that answers, because a later one may be a replica that lags. Blocks. */
-    void probeEarlierServers() {
+    /**
+     * Returns to the first server that answers {@code request} and is not known to be behind, because a later one may
+     * be a replica that lags. Blocks.
+     */
+    void probeEarlierServers(SearchRequest request) {
         for (int index = 0; index < preferredIndex; index++) {
             Server server = servers.get(index);
             try {
-                server.pool.getRootDSE();
+                server.pool.search(request);
+                String currentChangeNumber = readChangeNumber(servers.get(preferredIndex), request.getBaseDN());
+                if (readChangeNumber(server, request.getBaseDN()).compareTo(currentChangeNumber) < 0) {
+                    continue;
+                }
                 preferredIndex = index;
                 LOGGER.info("Returned to the LDAP server url={}", server.url);
             } catch (LDAPException failure) {
                 LOGGER.debug("The probe of url={} failed with resultCode={}", server.url, failure.getResultCode());
             }
         }
+    }
+
+    /**
+     * Returns the newest contextCSN at or above {@code baseName}. It is empty until OpenLDAP's first refresh ends, and
+     * for servers without one.
+     */
+    private static String readChangeNumber(Server server, String baseName) throws LDAPException {
+        try {
+            for (DN name = new DN(baseName); name != null; name = name.getParent()) {
+                Entry entry = server.pool.getEntry(name.toString(), CHANGE_NUMBER_ATTRIBUTE);
+                if (entry != null && entry.hasAttribute(CHANGE_NUMBER_ATTRIBUTE)) {
+                    return Collections.max(LdapLookup.listValues(entry, CHANGE_NUMBER_ATTRIBUTE));
+                }
+            }
+        } catch (LDAPException failure) {
+            // A server may refer a name above its suffix to another server.
+            if (!failure.getResultCode().equals(ResultCode.REFERRAL)) {
+                throw failure;
+            }
+        }
+        return "";
     }
 
     boolean checkPassword(String entryName, String password) throws IOException {

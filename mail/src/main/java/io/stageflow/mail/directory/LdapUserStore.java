@@ -73,6 +73,7 @@ public final class LdapUserStore implements UserStore {
     private static final int SCAN_PAGE_TIMEOUT_MILLIS = 50_000;
 
     private final Options options;
+    private final SearchRequest probeRequest;
     /** The servers of {@code urls}, and then each one of {@code referralUrls}. */
     private final List<LdapServers> allServers = new ArrayList<>();
 
@@ -88,6 +89,7 @@ public final class LdapUserStore implements UserStore {
         }
         try {
             Filter.create(options.filter());
+            probeRequest = options.createRequest("probe@stageflow.invalid");
             SimpleBindRequest bindRequest = new SimpleBindRequest(options.bindName(), options.bindPassword());
             allServers.add(new LdapServers(options.urls(), bindRequest));
             for (String url : options.referralUrls()) {
@@ -102,7 +104,8 @@ public final class LdapUserStore implements UserStore {
     public void startStore(AccountRegistry registry, Metrics metrics) {
         accounts = new LdapAccounts(registry, options.referralUrls());
         scheduler.scheduleWithFixedDelay(registry::tryReadChanges, 0, 1, TimeUnit.SECONDS);
-        scheduler.scheduleWithFixedDelay(allServers.getFirst()::probeEarlierServers, 5, 5, TimeUnit.SECONDS);
+        scheduler.scheduleWithFixedDelay(
+                () -> allServers.getFirst().probeEarlierServers(probeRequest), 5, 5, TimeUnit.SECONDS);
         scheduler.scheduleWithFixedDelay(this::scanIfNeeded, 0, 5, TimeUnit.SECONDS);
     }
 

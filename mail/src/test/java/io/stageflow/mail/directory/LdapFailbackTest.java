@@ -1,0 +1,52 @@
+package io.stageflow.mail.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.unboundid.ldap.listener.InMemoryDirectoryServer;
+import com.unboundid.ldap.listener.InMemoryDirectoryServerConfig;
+import com.unboundid.ldap.listener.InMemoryListenerConfig;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
+import com.unboundid.ldap.sdk.SearchRequest;
+import com.unboundid.ldap.sdk.SearchScope;
+import java.net.InetAddress;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LdapFailbackTest {
+    @Test
+    void returnsToARebuiltServerOnlyAfterItHasCaughtUp() throws Exception {
+        SearchRequest request = new SearchRequest("o=test", SearchScope.SUB, "(objectClass=*)");
+        LdapServers.Operation<String> readName =
+                pool -> pool.search(request).getSearchEntries().getFirst().getAttributeValue("cn");
+        try (InMemoryDirectoryServer primary = startServer();
+                InMemoryDirectoryServer replica = startServer();
+                LdapServers servers = new LdapServers(
+                        List.of(
+                                "ldap://127.0.0.1:" + primary.getListenPort(),
+                                "ldap://127.0.0.1:" + replica.getListenPort()),
+                        null)) {
+            replica.add("dn: o=test", "objectClass: top", "cn: replica", "contextCSN: 2");
+            assertThat(servers.runOperation(readName)).isEqualTo("replica");
+            primary.add("dn: o=test", "objectClass: top", "cn: primary");
+            for (String nextChangeNumber : List.of("1", "2")) {
+                servers.probeEarlierServers(request);
+                assertThat(servers.runOperation(readName)).isEqualTo("replica");
+                primary.modify("o=test", new Modification(ModificationType.REPLACE, "contextCSN", nextChangeNumber));
+            }
+            servers.probeEarlierServers(request);
+            assertThat(servers.runOperation(readName)).isEqualTo("primary");
+        }
+    }
+
+    private static InMemoryDirectoryServer startServer() throws LDAPException {
+        InMemoryDirectoryServerConfig configuration = new InMemoryDirectoryServerConfig("o=test");
+        configuration.setSchema(null);
+        configuration.setListenerConfigs(
+                InMemoryListenerConfig.createLDAPConfig("ldap", InetAddress.ofLiteral("127.0.0.1"), 0, null));
+        InMemoryDirectoryServer server = new InMemoryDirectoryServer(configuration);
+        server.startListening();
+        return server;
+    }
+}
