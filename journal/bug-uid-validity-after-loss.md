@@ -23,3 +23,12 @@ second, plus any lead over the clock that it was assigned with. The number raise
 
 **Limits.** Values that an earlier release has put ahead stay ahead, since they must not fall. A value that it imported from over an hour in
 the future has no recorded lead, and still adds the generation. Restored copies know nothing of the lost state, so only the clock separates two restores.
+
+## Regressions, found by an independent tester of this fix
+
+**A recreated folder repeated a lost value.** Quick reuse of a name runs ahead of the clock, which the added year had hidden. After a loss, every name now
+counts as retired an hour above the loss and its stored value (`newFolderExceedsTheLostValuesOfItsName`). A folder that is created or renamed soon after a
+loss is therefore up to two hours ahead, and the first rename after a loss changes the UIDVALIDITY.
+
+**Open, from reading.** A surviving folder gets the time of the loss, which a lost burst of deletions and creations of its name may have passed. And if the
+clock of one loss is over an hour behind a folder's value, the generation is added; unless the folder is written before a second loss, its value then falls.

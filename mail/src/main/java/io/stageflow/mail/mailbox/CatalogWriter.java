@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Creates, deletes, renames and subscribes folders during one call of the stage. A folder that leaves a name retires
@@ -20,6 +21,9 @@ import java.util.Map;
 record CatalogWriter(KeyedState state, long epochSeconds) {
     /** Bounds the entries of retired values. Names that share one can only cause a needless change of UIDVALIDITY. */
     private static final int NAME_HASH_MASK = (1 << 20) - 1;
+
+    /** Each reuse of a name adds 1 to its value, so lost commands may have run this far ahead of the clock. */
+    private static final long MAX_LOST_LEAD_SECONDS = 3600;
 
     void applyCommand(MailboxCommand command, MailboxReply.Builder reply) {
         switch (command.getActionCase()) {
@@ -143,16 +147,24 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
 
     private void retireValue(FolderCatalog catalog, String name, long uidValidity) {
         long value = Math.max(uidValidity, readRetiredValue(catalog, name));
-        state.put(
-                createRetiredKey(name),
-                ByteBuffer.allocate(Long.BYTES).putLong(value).array());
+        long lossSeconds = state.getLossEpochSeconds();
+        ByteBuffer entry = lossSeconds == 0
+                ? ByteBuffer.allocate(Long.BYTES).putLong(value)
+                : ByteBuffer.allocate(2 * Long.BYTES).putLong(value).putLong(lossSeconds);
+        state.put(createRetiredKey(name), entry.array());
     }
 
+    /** An entry holds the value, and the time of the last loss before it if there was one. */
     private long readRetiredValue(FolderCatalog catalog, String name) {
-        byte[] value = state.get(createRetiredKey(name));
-        return value == null
-                ? catalog.getRetiredUidValidity()
-                : ByteBuffer.wrap(value).getLong();
+        ByteBuffer entry = ByteBuffer.wrap(Objects.requireNonNullElse(state.get(createRetiredKey(name)), new byte[0]));
+        long value = entry.hasRemaining() ? entry.getLong() : catalog.getRetiredUidValidity();
+        long lossSeconds = state.getLossEpochSeconds();
+        if (lossSeconds == (entry.hasRemaining() ? entry.getLong() : 0)) {
+            return value;
+        }
+        // Both terms depend on the time, so that two restores of one copy differ.
+        return Math.max(lossSeconds + state.getLossNumber(), value + lossSeconds % MAX_LOST_LEAD_SECONDS)
+                + MAX_LOST_LEAD_SECONDS;
     }
 
     private static byte[] createRetiredKey(String name) {

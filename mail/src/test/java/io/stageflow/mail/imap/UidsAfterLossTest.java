@@ -97,6 +97,25 @@ class UidsAfterLossTest {
         assertThat(readUidValidity(lostState.selectInbox(), "Work")).isBetween(4_100_000_001L, 0xffffffffL);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30})
+    void newFolderExceedsTheLostValuesOfItsName(int survivingCount) throws IOException {
+        Client lostClient = lostState.selectInbox();
+        Client newClient = newState.selectInbox();
+        for (int index = 0; index < 40; index++) {
+            for (Client client : index < survivingCount ? List.of(lostClient, newClient) : List.of(lostClient)) {
+                client.runCommand("CREATE Work");
+                client.runCommand("DELETE Work");
+            }
+        }
+        lostClient.runCommand("CREATE Work");
+
+        newState.runtime.getKeyedClient().recordLoss(Instant.now().getEpochSecond());
+        newState.selectInbox().runCommand("CREATE Work");
+
+        assertThat(readUidValidity(newState.selectInbox(), "Work")).isGreaterThan(readUidValidity(lostClient, "Work"));
+    }
+
     /** An INBOX that no client has selected has no stored state. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
