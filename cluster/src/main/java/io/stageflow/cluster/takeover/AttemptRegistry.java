@@ -90,6 +90,7 @@ final class AttemptRegistry {
                                 .setNodeId(nodeId)
                                 .setVersion(++version)
                                 .build());
+        List<Integer> holderIds = listHolders(streamId);
         return rpc.callAll(listLiveHolders(streamId), EXCHANGE, createExchange(streamId), TIMEOUT, _ -> false)
                 .thenApply(responses -> {
                     Set<Long> liveProcessIds = new HashSet<>(List.of(processId));
@@ -102,6 +103,8 @@ final class AttemptRegistry {
                     unreachableLiveNodeIds.removeAll(responses.keySet());
                     List<TakeoverAttempt> silentAttempts = getAttempts(streamId).values().stream()
                             .filter(other -> other.hasSequence() && !liveProcessIds.contains(other.getProcessId()))
+                            // A former holder is not asked, so its silence is no sign of a death.
+                            .filter(other -> !other.hasNodeId() || holderIds.contains(other.getNodeId()))
                             .toList();
                     if (attempt.getSequence() != ALL_SEQUENCES
                             && silentAttempts.stream()
@@ -117,10 +120,15 @@ final class AttemptRegistry {
                 });
     }
 
-    private List<Integer> listLiveHolders(StreamId streamId) {
+    private List<Integer> listHolders(StreamId streamId) {
         return recovery.listOpenStreams().stream()
                 .filter(stream -> stream.streamId().equals(streamId))
                 .flatMap(stream -> stream.holderNodeIds().stream())
+                .toList();
+    }
+
+    private List<Integer> listLiveHolders(StreamId streamId) {
+        return listHolders(streamId).stream()
                 .filter(holderId -> !membership.isSuspected(holderId))
                 .toList();
     }

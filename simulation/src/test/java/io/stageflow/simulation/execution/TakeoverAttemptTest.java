@@ -70,6 +70,27 @@ class TakeoverAttemptTest {
         cluster.isStageAvailable = () -> true;
     }
 
+    @Test
+    void drainedHolderIsNotTakenForDead() {
+        int drainedId = holderIds.getFirst();
+        cluster.simulation.advanceTime(Duration.ofSeconds(3));
+        restartNode(drainedId);
+        cluster.simulation.advanceTime(Duration.ofSeconds(5));
+        cluster.machines.getMachine(writerId).start();
+        cluster.simulation.advanceTime(Duration.ofSeconds(5));
+        cluster.startCall(drainedId, node -> node.getAdministration().drainNode(drainedId));
+        cluster.simulation.runUntil(
+                () -> !cluster.machines
+                        .getNode(writerId)
+                        .getMembership()
+                        .getMap()
+                        .holdsData(drainedId),
+                StageCluster.TIMEOUT);
+
+        cluster.simulation.awaitResult(cluster.startCall(writerId, ClusterNode::prepareStop));
+        restartNode(writerId);
+    }
+
     private void restartNode(int nodeId) {
         cluster.machines.getMachine(nodeId).kill();
         cluster.machines.getMachine(nodeId).start();
