@@ -31,3 +31,10 @@ an old node's checkpoint outlives its upgrade. During the upgrade a fenced reque
 
 `StreamChangeTest.checkpointOfThePreviousReleaseAcknowledgesNothing` adds the sequence as the old scan does. Without the fix, the request was
 acknowledged and never applied. No old build was run.
+
+## The two failed histories, run again
+
+Both schedules were reconstructed from [their descriptions](fault-check.md#eighth-round-451cf3b-and-9f67f30), with another recorder and far less load, on a busy machine.
+Each ran once to its end and violated no rule: the growth with 6,934 accepted messages, and the upgrade with 4,578. In the upgrade, seven bodies got 451 while two members
+were down. The split ended before the last fault of the first, and the last three of the second. An earlier run of the growth was stopped, because a wrong setting in the script
+kept the new nodes from starting.
