@@ -10,4 +10,8 @@
 
 **Test.** `RepeatedTransferTest.renameOfAParentMovesNoNewSubfolder`.
 
-**Cost.** None. An earlier subfolder that has left the renamed parent in the Maildir still moves with it here, with a warning.
+**Cost.** None.
+
+**Earlier subfolders (WU3),** found by an independent tester of the import fixes. One that the parent's rename had moved looked renamed by a client, so its
+own rename was ignored; the names at the start of the call now decide. If a subfolder's new name is taken, the parent keeps its name instead of failing.
+A subfolder that keeps its name in the Maildir still moves with its parent here, with a warning.

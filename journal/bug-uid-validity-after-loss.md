@@ -30,5 +30,8 @@ the future has no recorded lead, and still adds the generation. Restored copies 
 counts as retired an hour above the loss and its stored value (`newFolderExceedsTheLostValuesOfItsName`). A folder that is created or renamed soon after a
 loss is therefore up to two hours ahead, and the first rename after a loss changes the UIDVALIDITY.
 
-**Open, from reading.** A surviving folder gets the time of the loss, which a lost burst of deletions and creations of its name may have passed. And if the
-clock of one loss is over an hour behind a folder's value, the generation is added; unless the folder is written before a second loss, its value then falls.
+**Open, from reading.** A surviving folder gets the time of the loss, which a lost burst of deletions and creations of its name may have passed.
+
+**A second loss lowered a value (WU2).** A clock over an hour behind made the first loss add the generation, which no read stores. Folders with a recorded
+lead, even of 0, no longer do that (`lossAfterOneWithASlowClockRaisesAnUnwrittenFolder`). It remains for a value of an earlier release that is ahead of the
+first loss's clock: without the generation, two restores of one copy would repeat it.

@@ -75,7 +75,7 @@ class FolderReader {
         }
         long minValue = Math.min(lossSeconds + folder.getUidValidityLeadSeconds(), MAX_TIMED_UID_VALIDITY);
         long value = Math.max(minValue, folderId + folder.getUidValidityOffset());
-        if (value > minValue + MAX_CLOCK_SKEW_SECONDS) {
+        if (!folder.hasUidValidityLeadSeconds() && value > minValue + MAX_CLOCK_SKEW_SECONDS) {
             // Earlier versions recorded no lead, so only the generation makes this value depend on the time.
             value += reader.getLossGeneration() - reader.getLossNumber();
             folder.setUidValidityLeadSeconds(value - lossSeconds);

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,12 +28,20 @@ final class ImportTargets {
     private final Map<String, MaildirFolder> sourcesByName = new HashMap<>();
     private final Map<FolderEntry, ImportProgress> progressByFolder = new LinkedHashMap<>();
     private final Map<MaildirFolder, String> guidsBySource = new HashMap<>();
+    /** The folders that lacked the name of their source before this call, whose renames move subfolders too. */
+    private final Set<Integer> idsWithOtherNames;
+
     private List<ImportProgress> deletedImports = List.of();
 
     ImportTargets(MailboxClient client, List<MaildirFolder> sources) {
         this.client = client;
         sources.forEach(source -> sourcesByName.put(source.name(), source));
         readProgress();
+        idsWithOtherNames = progressByFolder.entrySet().stream()
+                .filter(entry ->
+                        !entry.getKey().getName().equals(entry.getValue().getSourceName()))
+                .map(entry -> entry.getKey().getFolderId())
+                .collect(Collectors.toSet());
     }
 
     /** Returns the folder that has imported from the folder of {@code source}'s name. */
@@ -67,15 +76,23 @@ final class ImportTargets {
             if (folder.equals(Folders.JUNK) && !source.getSourceName().equals(folder.getName())) {
                 return Optional.of(moveImportFromJunk(source.getSourceName()));
             }
-            if (!folder.getName().equals(entry.getValue().getSourceName())
+            if (idsWithOtherNames.contains(folder.getFolderId())
                     || folder.equals(Folders.INBOX)
                     || client.findFolder(source.getSourceName()).isPresent()) {
                 return Optional.of(folder);
             }
-            client.executeCommand(MailboxCommand.newBuilder()
-                    .setRenameFolder(MailboxCommand.Rename.newBuilder()
-                            .setName(folder.getName())
-                            .setNewName(source.getSourceName())));
+            try {
+                client.executeCommand(MailboxCommand.newBuilder()
+                        .setRenameFolder(MailboxCommand.Rename.newBuilder()
+                                .setName(folder.getName())
+                                .setNewName(source.getSourceName())));
+            } catch (MailboxException rejection) {
+                if (rejection.getStatus() != MailboxReply.Status.FOLDER_EXISTS) {
+                    throw rejection;
+                }
+                // The new name of a subfolder is taken.
+                return Optional.of(folder);
+            }
             readProgress();
             return Optional.of(
                     folder.toBuilder().setName(source.getSourceName()).build());

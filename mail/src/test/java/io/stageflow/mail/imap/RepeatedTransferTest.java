@@ -159,6 +159,31 @@ class RepeatedTransferTest {
     }
 
     @Test
+    void importFollowsASubfolderThatLeavesItsRenamedParent() throws Exception {
+        writeFolder(".Work", "V8 Gaa", 1);
+        writeFolder(".Work.Taxes", "V9 Gbb", 2);
+        importMaildir();
+        Files.move(maildir.resolve(".Work"), maildir.resolve(".Archive"));
+        Files.move(maildir.resolve(".Work.Taxes"), maildir.resolve(".Taxes"));
+
+        assertThat(importMaildir().warnings()).isEmpty();
+        assertMessageCount("Taxes", 2);
+    }
+
+    @Test
+    void importKeepsTheFormerNameIfASubfolderBlocksTheRename() throws Exception {
+        writeFolder(".Work", "V8 Gaa", 1);
+        writeFolder(".Work.Taxes", "V9 Gbb", 1);
+        writeFolder(".Old.Taxes", "V10 Gcc", 1);
+        importMaildir();
+        Files.move(maildir.resolve(".Work"), maildir.resolve(".Old"));
+        writeFolder(".Old", "V8 Gaa", 2);
+
+        assertThat(importMaildir().messageCount()).isOne();
+        assertMessageCount("Work", 2);
+    }
+
+    @Test
     void importFollowsTheRenameOfJunk() throws Exception {
         writeFolder(".Junk", "V8 Gaa", 1);
         importMaildir();

@@ -116,6 +116,17 @@ class UidsAfterLossTest {
         assertThat(readUidValidity(newState.selectInbox(), "Work")).isGreaterThan(readUidValidity(lostClient, "Work"));
     }
 
+    @Test
+    void lossAfterOneWithASlowClockRaisesAnUnwrittenFolder() throws IOException {
+        lostState.selectInbox().runCommand("CREATE Work");
+        lostState.runtime.getKeyedClient().recordLoss(Instant.now().getEpochSecond() - 7200);
+        long earlierValidity = readUidValidity(lostState.selectInbox(), "Work");
+
+        lostState.runtime.getKeyedClient().recordLoss(Instant.now().getEpochSecond());
+
+        assertThat(readUidValidity(lostState.selectInbox(), "Work")).isGreaterThan(earlierValidity);
+    }
+
     /** An INBOX that no client has selected has no stored state. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
