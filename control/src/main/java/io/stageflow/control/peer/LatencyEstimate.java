@@ -38,6 +38,12 @@ final class LatencyEstimate {
         return Math.max(applyDecay(medianNanos, nowNanos), getPendingAgeNanos(nowNanos));
     }
 
+    /** Whether the oldest pending request has exceeded the hedge delay that the completed ones imply. */
+    boolean hasOverdueRequest(long nowNanos) {
+        return getPendingAgeNanos(nowNanos)
+                > (double) ControlSettings.FOREGROUND_RETRY.getTimeoutNanos(applyDecay(meanNanos, nowNanos), 0);
+    }
+
     private double getPendingAgeNanos(long nowNanos) {
         return pendingStartNanos.isEmpty() ? 0 : (double) (nowNanos - pendingStartNanos.element());
     }

@@ -13,7 +13,7 @@ import static io.stageflow.control.ControlSettings.OFFLOAD_MARGIN;
  * 1 is the share of its own work that it sends away, which costs a transfer.
  */
 final class OffloadController {
-    private static final double MAX_LEVEL = 2;
+    static final double MAX_LEVEL = 2;
 
     private double level;
 

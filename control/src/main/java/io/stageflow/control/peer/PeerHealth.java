@@ -98,6 +98,11 @@ public final class PeerHealth {
         return estimate == null ? 0 : estimate.getMeanNanos(clock.getAsLong());
     }
 
+    boolean hasOverdueRequest(int nodeId, Resource resource) {
+        LatencyEstimate estimate = getEstimates(resource).get(nodeId);
+        return estimate != null && estimate.hasOverdueRequest(clock.getAsLong());
+    }
+
     /** Returns the median of {@link #getLatencyNanos} among the nodes that have a sample, or 0 if none has. */
     public double getMedianLatencyNanos(Resource resource) {
         long nowNanos = clock.getAsLong();

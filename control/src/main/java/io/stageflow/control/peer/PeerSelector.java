@@ -60,6 +60,10 @@ public final class PeerSelector {
         // Many nodes append and score on the same reports, so without jitter they would all choose the same peer.
         if (resource == Resource.APPEND) {
             costNanos *= random.nextDouble(1, REMOTE_COST_FACTOR);
+            // The peer may have stopped, so the spare CPU in its last report must not attract the hedge.
+            if (health.hasOverdueRequest(nodeId, resource)) {
+                offloadSteps = OffloadController.MAX_LEVEL;
+            }
         } else if (resource == Resource.STAGE) {
             costNanos *= 1 + (REMOTE_COST_FACTOR - 1) * getRandomFraction(nodeId);
         }
