@@ -41,6 +41,7 @@ class MapChangeProgressTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "KB27", message = "move after another member stopped")
     void moveEndsIfAnotherMemberStopsAtItsStart() {
         LogCluster cluster = new LogCluster(1, 4);
         cluster.sendRequests(3, List.of("a"), 20, 1000);

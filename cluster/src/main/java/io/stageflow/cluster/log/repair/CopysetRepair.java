@@ -81,7 +81,7 @@ final class CopysetRepair {
     }
 
     void catchUp() {
-        runForBothPairs(this::listRepairSources, this::catchUpPair, this::catchUp, () -> {
+        runForBothPairs(this::listSources, this::catchUpPair, this::catchUp, () -> {
             self.readyCopysetIds.add(copysetId);
             repair();
         });

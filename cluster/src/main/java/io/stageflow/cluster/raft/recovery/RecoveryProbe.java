@@ -87,9 +87,6 @@ public final class RecoveryProbe {
         List<Integer> awaitedNodeIds = listAwaitedNodeIds();
         if (tickCount++ % RETRY_INTERVAL_TICKS == 0) {
             awaitedNodeIds.forEach(this::requestReport);
-            if (awaitedNodeIds.stream().anyMatch(context.membership::isSuspected)) {
-                findOwnMoveSource().filter(nodeId -> !context.isGone(nodeId)).ifPresent(this::requestReport);
-            }
             // A node may have crashed before it stored or spread the map epoch that it reported.
             reports.forEach((nodeId, report) -> {
                 if (report.getMapEpoch() > mapEpoch) {
@@ -157,7 +154,7 @@ public final class RecoveryProbe {
     private boolean canOmitReport(int silentId) {
         return isFirstProbe
                 && context.membership.isSuspected(silentId)
-                && (reports.values().stream().anyMatch(this::confirmsOwnLog) || isNewMoveTarget(silentId))
+                && reports.values().stream().anyMatch(this::confirmsOwnLog)
                 && getLossSuspicion() == LossSuspicion.NO_LOSS;
     }
 
@@ -170,28 +167,6 @@ public final class RecoveryProbe {
                 && predecessor.getMapEpoch() == ownReport.getMapEpoch()
                 && predecessor.getTerm() == ownReport.getTerm()
                 && predecessor.getLast().equals(ownReport.getLast());
-    }
-
-    /**
-     * Whether this replica is a new move target that never voted, and the two voters that answer have complete logs.
-     */
-    private boolean isNewMoveTarget(int silentId) {
-        List<Integer> voterIds = listPossibleVoterIds();
-        return findOwnMoveSource().isPresent()
-                && voterIds.size() == context.getCopysetNodeIds(groupId).size()
-                && !voterIds.contains(context.nodeId)
-                && voterIds.stream()
-                        .allMatch(voterId ->
-                                voterId == silentId || getReport(voterId).getIsLogComplete());
-    }
-
-    /** Returns the only source of a move to this node, if this process has run since before the move. */
-    private Optional<Integer> findOwnMoveSource() {
-        return Optional.ofNullable(
-                        context.membership.getMap().getGroupCopyset(groupId).move())
-                .filter(move -> move.targetIncarnation() == context.membership.getIncarnation()
-                        && move.sourceNodeIds().size() == 1)
-                .map(move -> move.sourceNodeIds().getFirst());
     }
 
     public List<ByteString> listMemberCodes() {
