@@ -18,6 +18,9 @@ It is sent only at format 2, and only while A is suspected, so other restarts ar
 
 **Tests.** `MajorityAvailabilityTest.partitionsAnswerAfterCleanRestartsWhileAnotherMemberIsDown` and `CleanRestartTest`.
 
+An independent tester found that `SELECT` still failed through B (WM1): commands need a stream id, and B opened no stream while its message log awaited A.
+The test had run only queries, and failed once it also ran a command. B now takes an id for commands alone, as a node without slots does.
+
 **Cost.** Two requests and one fsync during such a stop. Commands for those partitions fail from the signal on, instead of from the exit.
 
 ## Attempts that the simulation refuted

@@ -65,6 +65,10 @@ class MajorityAvailabilityTest {
             assertThat(listUnavailablePartitionIds(1)).isEmpty();
             assertThat(listUnavailablePartitionIds(2)).isEmpty();
             cluster.assertReadable(elements);
+            cluster.clientNodeId = nodeId;
+            assertThat(cluster.findFailure(node -> node.getKeyedClient().executeCommand("a", new byte[] {1})))
+                    .as("failure of a command through the restarted node")
+                    .isEmpty();
         }
     }
 

@@ -65,7 +65,8 @@ public final class StreamOpener {
             return;
         }
         if (self.readyCopysetIds.isEmpty()) {
-            if (self.currentEpoch != 0 || (copysetIds.isEmpty() && commandOnlyStreamId == null)) {
+            if (self.currentEpoch != 0
+                    || (commandOnlyStreamId == null && (copysetIds.isEmpty() || hasSilentPartner()))) {
                 supersedeStream();
             }
             return;
@@ -105,6 +106,11 @@ public final class StreamOpener {
                 context.getNodeId(),
                 generateEpoch(
                         ownStreams.isEmpty() ? 0 : ownStreams.getLast().streamId.epoch()));
+    }
+
+    /** After a clean restart, the partitions resume without such a partner, although the message log awaits it. */
+    private boolean hasSilentPartner() {
+        return context.getMap().listPartners(context.getNodeId()).stream().anyMatch(context.membership()::isSuspected);
     }
 
     private boolean canKeepStream(KnownStream stream, List<Integer> copysetIds) {
