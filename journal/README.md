@@ -108,6 +108,8 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [The fault simulation](simulation.md)
 - [Independent fault check](fault-check.md)
 - [Tests that were relaxed](relaxed-tests.md)
+- [Which stated limits were bugs](stated-limits.md)
+- [Which limits of time and throughput break a promise](limits-of-time-and-throughput.md)
 
 ## Bugs
 

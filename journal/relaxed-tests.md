@@ -4,7 +4,7 @@ These verdicts are from reading only, at 6f6d8893. No test was run, and none of 
 A dagger (†) marks a verdict that rests on the list of changes and the reviews in [fault-check.md](fault-check.md), without a reading of the test's code.
 
 **Applied since:** T1 (with the fix of KB25), T2 (a disk is replaced after latent damage if the full `check-stop` allows it), T18 (a sweep
-must reclaim the bodies that were exempt) and T31.
+must reclaim the bodies that were exempt), T6, T10, T14, T27, T28, T30 (without the PROXY protocol), T31 and T32. `ClosedLoopTest` already had the bounds of T26.
 
 **Restore**: the old check was right. **Replace**: a check is missing, but the old one no longer fits. **Old was wrong**: it required
 something that is not promised. **Keep**: the new check is as strict, or follows a change of design.
