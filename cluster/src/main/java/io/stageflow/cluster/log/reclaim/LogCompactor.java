@@ -109,7 +109,9 @@ public final class LogCompactor {
     /** A node without a slot or a batch deletes all segments, however little space that gains. */
     private CompletableFuture<Void> deleteSegmentsIfUnused() {
         ClusterMap map = context.getMap();
-        if (isEvacuated || map.holdsData(context.getNodeId())) {
+        if (isEvacuated
+                || map.holdsData(context.getNodeId())
+                || context.store().listSegmentIds().stream().anyMatch(context.store().indexGaps::isRetained)) {
             return CompletableFuture.completedFuture(null);
         }
         return context.store()

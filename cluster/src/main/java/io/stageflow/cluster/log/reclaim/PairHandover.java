@@ -8,11 +8,13 @@ import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.AppendRequest;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.ListRequest;
+import io.stageflow.cluster.log.proto.ReadRequest;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogReplica;
 import io.stageflow.cluster.log.store.LogStore;
 import io.stageflow.cluster.log.store.Releases;
 import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.scheduler.Priority;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,14 +22,21 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Ensures that both current members of a pair that this node has left hold this node's batches. A move does not copy a
  * batch that reached only the leaving member. Owned by the event loop.
  */
 record PairHandover(LogContext context, RecordLocation pair) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PairHandover.class);
+    private static final int VERIFY_STEP_BATCH_COUNT = 16;
+
     /** Sends the members those of {@code batches} that they lack, and returns those that this node need not keep. */
     CompletableFuture<List<BatchHeader>> handOverBatches(List<BatchHeader> batches, byte[] endKey) {
         ListRequest request = ListRequest.newBuilder()
@@ -41,57 +50,172 @@ record PairHandover(LogContext context, RecordLocation pair) {
                         pair.listNodeIds(context.getMap()),
                         nodeId -> context.call(nodeId, LogMethods.LIST, request)
                                 .thenCompose(listing ->
-                                        sendUnlistedBatches(nodeId, listing.getBatchesList(), droppableBatches)))
+                                        sendMissingBatches(nodeId, listing.getBatchesList(), droppableBatches)))
                 .thenApply(_ -> List.copyOf(droppableBatches));
     }
 
-    private CompletableFuture<Void> sendUnlistedBatches(
+    private CompletableFuture<Void> sendMissingBatches(
             int nodeId, List<BatchHeader> listing, Set<BatchHeader> droppableBatches) {
         Set<RecordLocation> listed =
                 listing.stream().map(RecordLocation::getLast).collect(Collectors.toSet());
         boolean isFullPage = LogReplica.isFullPage(listing);
         boolean isMoving = context.getMap().copysets().get(pair.copysetId()).move() != null;
+        List<BatchHeader> listedBatches = new ArrayList<>();
         List<BatchHeader> missingBatches = new ArrayList<>();
         for (BatchHeader batch : List.copyOf(droppableBatches)) {
             if (listed.contains(RecordLocation.getLast(batch))) {
-                continue;
-            }
-            boolean isBeyondListing =
-                    isFullPage && Arrays.compareUnsigned(toIndexKey(batch), toIndexKey(listing.getLast())) > 0;
-            if (isMoving || isBeyondListing) {
+                listedBatches.add(batch);
+            } else if (isFullPage && Arrays.compareUnsigned(toIndexKey(batch), toIndexKey(listing.getLast())) > 0) {
                 droppableBatches.remove(batch);
             } else {
                 missingBatches.add(batch);
             }
         }
-        return Futures.runSequentially(context.environment(), missingBatches, batch -> sendBatch(nodeId, batch));
+        return findDamagedBatches(nodeId, listedBatches).thenCompose(damagedBatches -> {
+            missingBatches.addAll(damagedBatches);
+            if (isMoving) {
+                missingBatches.forEach(droppableBatches::remove);
+                return CompletableFuture.allOf();
+            }
+            return Futures.runSequentially(
+                    context.environment(),
+                    missingBatches,
+                    batch -> sendBatch(nodeId, batch, listed.contains(RecordLocation.getLast(batch)))
+                            .thenAccept(isDroppable -> {
+                                if (!isDroppable) {
+                                    droppableBatches.remove(batch);
+                                }
+                            }));
+        });
+    }
+
+    /** A member also lists a batch in which repair has stored zeros for an unreadable record. */
+    private CompletableFuture<List<BatchHeader>> findDamagedBatches(int nodeId, List<BatchHeader> batches) {
+        List<BatchHeader> damagedBatches = new ArrayList<>();
+        Function<BatchHeader, CompletableFuture<Void>> batchVerifier =
+                batch -> readMemberRecords(nodeId, batch, /* prefixBytes= */ 0).thenAccept(records -> {
+                    if (IntStream.range(0, records.size())
+                            .anyMatch(index -> needsIntactCopy(batch, index, records.get(index)))) {
+                        damagedBatches.add(batch);
+                    }
+                });
+        return Futures.runSequentially(
+                        context.environment(),
+                        batches.stream()
+                                .gather(Gatherers.windowFixed(VERIFY_STEP_BATCH_COUNT))
+                                .toList(),
+                        step -> Futures.awaitAll(
+                                step.stream().map(batchVerifier).toList()))
+                .thenApply(_ -> damagedBatches);
+    }
+
+    /** The member verifies each whole record before it truncates it to {@code prefixBytes}. */
+    private CompletableFuture<List<byte[]>> readMemberRecords(int nodeId, BatchHeader batch, int prefixBytes) {
+        ReadRequest.Builder request = ReadRequest.newBuilder().setPriority(Priority.REPAIR.name());
+        listLocations(batch)
+                .forEach(location ->
+                        request.addLocations(location.toByteString()).addPrefixSizes(prefixBytes));
+        return context.rpc()
+                .call(nodeId, LogMethods.READ, Packet.of(request.build()), LogMethods.TIMEOUT)
+                .thenApply(Packet::attachments);
+    }
+
+    /** Returns false if this node may still have a record that the member lacks. */
+    private CompletableFuture<Boolean> sendBatch(int nodeId, BatchHeader batch, boolean isListed) {
+        return context.store()
+                .readRecords(listLocations(batch), Priority.REPAIR)
+                .thenCompose(localRecords -> isListed
+                        ? readMemberRecords(nodeId, batch, BodyReader.WHOLE_BODY)
+                                .thenCompose(memberRecords ->
+                                        replaceDamagedRecords(nodeId, batch, localRecords, memberRecords))
+                        : sendUnlistedBatch(nodeId, batch, localRecords));
     }
 
     /** Skips a corrupt batch, which is of no use to the member. */
-    private CompletableFuture<?> sendBatch(int nodeId, BatchHeader batch) {
-        List<RecordLocation> locations = IntStream.range(0, batch.getRecordSizesCount())
+    private CompletableFuture<Boolean> sendUnlistedBatch(int nodeId, BatchHeader batch, List<byte[]> records) {
+        if (records.stream().anyMatch(PairHandover::isUnreadable)) {
+            return keepBatch(nodeId, batch);
+        }
+        return IntStream.range(0, records.size())
+                        .allMatch(index -> Releases.isDead(batch, index) || isIntact(batch, index, records.get(index)))
+                ? appendBatch(nodeId, batch, records)
+                : CompletableFuture.completedFuture(true);
+    }
+
+    /** An append replaces the member's whole batch, so it must include the records that only the member has. */
+    private CompletableFuture<Boolean> replaceDamagedRecords(
+            int nodeId, BatchHeader batch, List<byte[]> localRecords, List<byte[]> memberRecords) {
+        List<byte[]> records = new ArrayList<>();
+        boolean hasReplacement = false;
+        boolean overwritesUnreadableRecord = false;
+        for (int index = 0; index < localRecords.size(); index++) {
+            byte[] localRecord = localRecords.get(index);
+            byte[] memberRecord = memberRecords.get(index);
+            boolean isNeeded = needsIntactCopy(batch, index, memberRecord);
+            if (isIntact(batch, index, localRecord)) {
+                hasReplacement |= isNeeded;
+                records.add(localRecord);
+            } else if (isIntact(batch, index, memberRecord)) {
+                records.add(memberRecord);
+            } else if (isNeeded && isUnreadable(localRecord)) {
+                return keepBatch(nodeId, batch);
+            } else {
+                overwritesUnreadableRecord |= isNeeded && isUnreadable(memberRecord);
+                records.add(new byte[batch.getRecordSizes(index)]);
+            }
+        }
+        if (!hasReplacement) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return overwritesUnreadableRecord ? keepBatch(nodeId, batch) : appendBatch(nodeId, batch, records);
+    }
+
+    private static CompletableFuture<Boolean> keepBatch(int nodeId, BatchHeader batch) {
+        LOGGER.warn(
+                "A read error delays the handover of the batch at messageId={} to nodeId={}",
+                RecordLocation.getFirst(batch).messageId(),
+                nodeId);
+        return CompletableFuture.completedFuture(false);
+    }
+
+    private CompletableFuture<Boolean> appendBatch(int nodeId, BatchHeader batch, List<byte[]> records) {
+        BatchHeader.Builder header = batch.toBuilder();
+        List<byte[]> liveRecords = new ArrayList<>(records);
+        for (int index = 0; index < records.size(); index++) {
+            if (Releases.isDead(batch, index)) {
+                header.setRecordSizes(index, 0);
+                liveRecords.set(index, LogStore.NO_RECORD);
+            }
+        }
+        return context.rpc()
+                .call(
+                        nodeId,
+                        LogMethods.APPEND,
+                        new Packet<>(AppendRequest.newBuilder().setBatch(header).build(), liveRecords),
+                        LogMethods.TIMEOUT)
+                .thenApply(_ -> true);
+    }
+
+    private static boolean needsIntactCopy(BatchHeader batch, int index, byte[] memberRecord) {
+        return !Releases.isDead(batch, index)
+                && memberRecord.length != LogStore.RECLAIMED_RECORD.length
+                && memberRecord.length != LogStore.DISCARDED_RECORD.length
+                && !isIntact(batch, index, memberRecord);
+    }
+
+    private static boolean isIntact(BatchHeader batch, int index, byte[] record) {
+        return RecordCodec.isIntact(
+                RecordLocation.getFirst(batch).addToSequence(index).messageId(), record);
+    }
+
+    private static boolean isUnreadable(byte[] record) {
+        return record.length == LogStore.UNREADABLE_RECORD.length;
+    }
+
+    private static List<RecordLocation> listLocations(BatchHeader batch) {
+        return IntStream.range(0, batch.getRecordSizesCount())
                 .mapToObj(RecordLocation.getFirst(batch)::addToSequence)
                 .toList();
-        return context.store().readRecords(locations, Priority.REPAIR).thenCompose(records -> {
-            BatchHeader.Builder header = batch.toBuilder();
-            List<byte[]> liveRecords = new ArrayList<>(records);
-            for (int index = 0; index < records.size(); index++) {
-                if (Releases.isDead(batch, index)) {
-                    header.setRecordSizes(index, 0);
-                    liveRecords.set(index, LogStore.NO_RECORD);
-                } else if (!RecordCodec.isIntact(locations.get(index).messageId(), records.get(index))) {
-                    return CompletableFuture.allOf();
-                }
-            }
-            return context.rpc()
-                    .call(
-                            nodeId,
-                            LogMethods.APPEND,
-                            new Packet<>(
-                                    AppendRequest.newBuilder().setBatch(header).build(), liveRecords),
-                            LogMethods.TIMEOUT)
-                    .thenRun(() -> {});
-        });
     }
 
     private static byte[] toIndexKey(BatchHeader batch) {
