@@ -50,7 +50,7 @@ final class ReleaseQueue {
 
     private record QueuedRecord(List<RecordReleases> releases, long arrivalNanos, CompletableFuture<Boolean> result) {}
 
-    private record Lookup(Map<RecordLocation, BatchHeader> batches, int locationCount) {}
+    private record Lookup(Map<RecordLocation, BatchHeader> batches, int locationCount, boolean hasIndexGap) {}
 
     private final LogContext context;
     private final Function<List<RecordUpdate>, CompletableFuture<Void>> stepRunner;
@@ -118,7 +118,7 @@ final class ReleaseQueue {
             BatchHeader batch = lookup.batches().get(location);
             boolean isRepaired = repairedCopysetIds.contains(location.copysetId());
             if (batch == null) {
-                queued.result().complete(isRepaired);
+                queued.result().complete(isRepaired && !lookup.hasIndexGap());
             } else {
                 updates.add(new RecordUpdate(location, batch, queued.releases(), isRepaired, queued.result()));
             }
@@ -136,7 +136,9 @@ final class ReleaseQueue {
     }
 
     /** Looks up the prefix of {@code locations} that fits in a step. */
-    private static Lookup findBatches(LogIndex index, List<RecordLocation> locations) {
+    private Lookup findBatches(LogIndex index, List<RecordLocation> locations) {
+        // Read before the index, since a gap ends after its entries are added.
+        boolean hasIndexGap = context.store().indexGaps.hasGap();
         BatchFinder finder = new BatchFinder(index);
         Map<RecordLocation, BatchHeader> batches = new HashMap<>();
         long recordBytes = 0;
@@ -154,6 +156,6 @@ final class ReleaseQueue {
             }
             locationCount++;
         }
-        return new Lookup(batches, locationCount);
+        return new Lookup(batches, locationCount, hasIndexGap);
     }
 }

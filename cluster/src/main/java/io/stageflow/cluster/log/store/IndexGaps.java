@@ -75,7 +75,7 @@ public final class IndexGaps {
     }
 
     /** Whether the disk may hold a record that the index lacks. */
-    boolean hasGap() {
+    public boolean hasGap() {
         return !failedReadsBySegment.isEmpty();
     }
 
