@@ -244,8 +244,10 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         return CompletableFuture.allOf(log.verifySegmentSizes(), storeMonitor.verifyFileSizes())
                 .thenCombine(groups.verifyLog(), (_, isRaftLogIntact) -> {
                     ClusterMap map = membership.getMap();
-                    StorageReport.Builder report =
-                            StorageReport.newBuilder().setMapEpoch(map.epoch()).setIsVerifying(isVerifying);
+                    StorageReport.Builder report = StorageReport.newBuilder()
+                            .setMapEpoch(map.epoch())
+                            .setIsVerifying(isVerifying)
+                            .setHasIndexGap(log.hasIndexGap());
                     map.listCopysets(environment.getNodeId()).stream()
                             .map(Copyset::copysetId)
                             .filter(copysetId -> isRaftLogIntact && isCopysetIntact(copysetId))

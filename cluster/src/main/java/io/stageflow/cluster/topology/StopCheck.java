@@ -120,11 +120,17 @@ public final class StopCheck {
         nodeIds.addAll(map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds());
         nodeIds.removeIf(map::isLost);
         return rpc.callAll(List.copyOf(nodeIds), VERIFY_STORAGE, request, timeout, _ -> false)
-                .thenApply(reports -> evaluateReports(map, nodeId, reports));
+                .thenApply(reports -> evaluateReports(map, nodeId, request.hasDiscardedNodeId(), reports));
     }
 
-    private static List<String> evaluateReports(ClusterMap map, int nodeId, Map<Integer, StorageReport> reports) {
+    private static List<String> evaluateReports(
+            ClusterMap map, int nodeId, boolean discardsDisk, Map<Integer, StorageReport> reports) {
         List<String> obstacles = new ArrayList<>();
+        if (discardsDisk
+                && reports.getOrDefault(nodeId, StorageReport.getDefaultInstance())
+                        .getHasIndexGap()) {
+            obstacles.add("a read error on nodeId=" + nodeId + " may hide bodies that its partners lack");
+        }
         if (reports.values().stream().anyMatch(report -> report.getMapEpoch() != map.epoch())) {
             obstacles.add("the cluster map is changing");
         }

@@ -89,7 +89,7 @@ public final class LogMaintenance {
         metrics.registerGauge("log_unrepaired_copysets", "Copysets in which this node may lack bodies", () -> (double)
                 repairs.values().stream().filter(repair -> !repair.isIntact()).count());
         compactor = new LogCompactor(context, this::rewriteBatch, this::requestRepair);
-        pairVerifier = new PairVerifier(context, this::rewriteBatch);
+        pairVerifier = new PairVerifier(context, this::repairUnlessLost);
     }
 
     public PairVerifier getPairVerifier() {
@@ -256,6 +256,17 @@ public final class LogMaintenance {
     /** Stores a local batch again. A record without an intact copy keeps its bytes. */
     private CompletableFuture<Void> rewriteBatch(BatchHeader batch) {
         return copyBatch(batch, (location, _) -> context.store().readRawRecord(location), context.store()::appendBatch);
+    }
+
+    /** Like {@link #rewriteBatch}, but fails if a record's only copy may be one with a read error. */
+    private CompletableFuture<Void> repairUnlessLost(BatchHeader batch) {
+        return copyBatch(
+                batch,
+                (location, _) -> selector.readRecord(location, Priority.REPAIR)
+                        .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof RecordLostException
+                                ? context.store().readRawRecord(location)
+                                : CompletableFuture.failedFuture(failure)),
+                context.store()::appendBatch);
     }
 
     private void updateCopysets(ClusterMap map) {

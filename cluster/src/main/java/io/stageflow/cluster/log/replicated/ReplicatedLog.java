@@ -180,6 +180,11 @@ public final class ReplicatedLog implements MessageLog {
         return maintenance.getPairVerifier().verifyPairs(partnerNodeId, verificationId);
     }
 
+    /** Whether a read error may hide records of this node from its partners. */
+    public boolean hasIndexGap() {
+        return context.store().indexGaps.hasGap();
+    }
+
     /** Whether this node has no slot, and has deleted every file that held a body. */
     public boolean isEvacuated() {
         return maintenance.isEvacuated();
