@@ -21,3 +21,7 @@ Also rejected: holding up the move, which would keep a whole slot on a failing d
 
 **Cost.** After a move, each member reads the pair's bodies once more, at repair priority. The bodies do not cross the network. The time was not measured.
 `node drain` waits while an only copy is unreadable, and up to a sixth of the erasure period after a start with a read error. No format changes.
+
+**Still open.** Readers do not ask a former member. Between the end of the move and the end of the error they report the record as lost:
+`copyOnAFormerMemberIsNotReportedAsLost` is an expected failure. From reading, a takeover in that interval gives up an undelivered record,
+and the members confirm the release of a record that they do not list. No fix was attempted.

@@ -38,8 +38,9 @@ public interface StreamRecovery {
      *
      * @param checkpoint the union of the checkpoints of the members that answered
      * @param records the distinct records outside {@code checkpoint} that those members hold, in sequence order
+     * @param hasIndexGap whether a read error may hide further records on one of those members
      */
-    record StreamScan(SequenceSet checkpoint, List<FoundRecord> records) {}
+    record StreamScan(SequenceSet checkpoint, List<FoundRecord> records, boolean hasIndexGap) {}
 
     List<OpenStream> listOpenStreams();
 
@@ -48,7 +49,7 @@ public interface StreamRecovery {
 
     /**
      * Durably fences two members of each of the stream's copysets and lists what those same members hold (I10). The
-     * result includes every unfinished record that was or will be acknowledged.
+     * result includes every unfinished record that was or will be acknowledged, unless it reports an index gap.
      */
     CompletableFuture<StreamScan> fenceAndScanStream(StreamId streamId);
 

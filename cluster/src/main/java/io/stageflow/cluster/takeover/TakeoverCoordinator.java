@@ -221,10 +221,10 @@ public final class TakeoverCoordinator {
      */
     private CompletableFuture<?> sealStream(StreamId streamId, Watch watch) {
         return recovery.fenceAndScanStream(streamId)
-                .thenCompose(scan -> runPass(watch, scan))
-                .thenCompose(unfinishedCount -> unfinishedCount > 0
-                        ? CompletableFuture.completedFuture(unfinishedCount)
-                        : closeStream(streamId))
+                .thenCompose(scan -> runPass(watch, scan)
+                        .thenCompose(unfinishedCount -> unfinishedCount > 0 || scan.hasIndexGap()
+                                ? CompletableFuture.completedFuture(unfinishedCount)
+                                : closeStream(streamId)))
                 .exceptionallyCompose(failure -> Futures.isOperatingError(Futures.unwrapFailure(failure))
                         ? takeOverStream(streamId, watch)
                         : CompletableFuture.failedFuture(failure));

@@ -3,8 +3,10 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,17 @@ class UnreadableOnlyCopyTest {
                 .noneMatch(nodeId ->
                         cluster.hasBodyBytes(nodeId, elements.getFirst().requestId()));
         cluster.assertReadable(elements.subList(1, elements.size()));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "WL1", message = "failure of a read after the move")
+    void copyOnAFormerMemberIsNotReportedAsLost() {
+        startReadError(/* hasIndexGap= */ false);
+        drainHolder();
+
+        assertThat(cluster.findFailure(node -> LogCluster.readBody(node, elements.getFirst())))
+                .as("failure of a read after the move")
+                .containsInstanceOf(BodyUnreadableException.class);
     }
 
     private void drainHolder() {

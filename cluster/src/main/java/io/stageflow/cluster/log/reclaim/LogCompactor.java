@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Returns the space of dead records to the file system. Owned by the event loop.
@@ -24,6 +26,7 @@ import java.util.stream.Gatherers;
  * <p>A round finds the live batches in its segments. It scans the whole index only if a corrupt entry has hidden some.
  */
 public final class LogCompactor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogCompactor.class);
     private static final Duration ROUND_INTERVAL = Duration.ofSeconds(5);
     /** A round is followed by a pause of this many times its duration, unless the disk is full. */
     private static final int PAUSE_FACTOR = 4;
@@ -109,9 +112,11 @@ public final class LogCompactor {
     /** A node without a slot or a batch deletes all segments, however little space that gains. */
     private CompletableFuture<Void> deleteSegmentsIfUnused() {
         ClusterMap map = context.getMap();
-        if (isEvacuated
-                || map.holdsData(context.getNodeId())
-                || context.store().listSegmentIds().stream().anyMatch(context.store().indexGaps::isRetained)) {
+        if (isEvacuated || map.holdsData(context.getNodeId())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (context.store().listSegmentIds().stream().anyMatch(context.store().indexGaps::isRetained)) {
+            LOGGER.warn("This node has no slot, but keeps its segments because a read error may hide an only copy");
             return CompletableFuture.completedFuture(null);
         }
         return context.store()

@@ -226,8 +226,9 @@ public final class StreamScanner implements StreamRecovery {
         responses.forEach((nodeId, response) ->
                 addRecords(stream, nodeId, response.getMapEpoch(), response.getCopiesList(), isSealed, records));
         records.keySet().removeIf(stream.checkpoint::contains);
+        boolean hasIndexGap = responses.values().stream().anyMatch(ScanResponse::getHasIndexGap);
         if (isSealed) {
-            if (responses.values().stream().anyMatch(ScanResponse::getHasIndexGap)) {
+            if (hasIndexGap) {
                 requireDurableRecords(stream, records.keySet());
             }
             detectLostPredecessor(stream, records);
@@ -241,7 +242,7 @@ public final class StreamScanner implements StreamRecovery {
                 previousSequence = record.getMessageId().sequence();
             }
         }
-        return new StreamScan(stream.checkpoint.copy(), List.copyOf(records.values()));
+        return new StreamScan(stream.checkpoint.copy(), List.copyOf(records.values()), hasIndexGap);
     }
 
     private void addRecords(
