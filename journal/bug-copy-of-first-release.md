@@ -17,5 +17,9 @@
 
 **Test.** `ReleaseUpgradeTest.skipsUidsOnCopiesFromBeforeTheUpgrade` has the second kind, and the tester's script the first.
 
+The fix made every extracted fixture a copy, so no test covered the upgrade in place any more (found by an independent tester of this fix). Linux cannot
+set a creation time, so `InPlaceUpgradeMain` gives the detector the recorded modification times instead. `keepsAllMailOfAReleaseThatWasKilledUnderLoad`
+uses it, and requires that no UID is skipped.
+
 **Cost.** A cluster whose 0.1.0 directories were moved just before the upgrade replays once and skips UIDs. A file system without creation times
 reveals only the second kind.

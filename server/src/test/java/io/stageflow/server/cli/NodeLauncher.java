@@ -14,11 +14,15 @@ final class NodeLauncher {
 
     /** The process appends its output to {@code nodes.log} beside {@code configurationFile}. */
     static Process startProcess(Path configurationFile, String... javaOptions) throws IOException {
+        return startProcess(StageflowCommand.class, configurationFile, javaOptions);
+    }
+
+    static Process startProcess(Class<?> mainClass, Path configurationFile, String... javaOptions) throws IOException {
         List<String> command = new ArrayList<>(
                 List.of(System.getProperty("java.home") + "/bin/java", "-cp", System.getProperty("java.class.path")));
         command.addAll(JAVA_OPTIONS);
         command.addAll(List.of(javaOptions));
-        command.addAll(List.of(StageflowCommand.class.getName(), "node", "--config", configurationFile.toString()));
+        command.addAll(List.of(mainClass.getName(), "node", "--config", configurationFile.toString()));
         return new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(

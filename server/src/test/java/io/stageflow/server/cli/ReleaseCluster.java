@@ -18,9 +18,11 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -69,6 +71,8 @@ final class ReleaseCluster implements AutoCloseable {
     /** The stored cluster map fixes the ports, so concurrent runs need addresses of their own. */
     private final int subnet = new SplittableRandom().nextInt(256, 65_536);
 
+    private Class<?> mainClass = InPlaceUpgradeMain.class;
+
     ReleaseCluster(Path directory, String release) throws IOException {
         this.directory = directory;
         extractArchive("/upgrade/" + release + ".zip");
@@ -100,12 +104,20 @@ final class ReleaseCluster implements AutoCloseable {
                 Files.createDirectories(entry.isDirectory() ? path : path.getParent());
                 if (!entry.isDirectory()) {
                     Files.copy(archive, path);
+                    Files.setLastModifiedTime(
+                            path, FileTime.from(entry.getTimeLocal().toInstant(ZoneOffset.UTC)));
                 }
             }
         }
     }
 
-    /** Starts the nodes on this build. */
+    /** Starts the nodes on this build, which sees the real creation times of the extracted files. */
+    void startNodesOnCopies() throws Exception {
+        mainClass = StageflowCommand.class;
+        startNodes();
+    }
+
+    /** Starts the nodes on this build, as in an upgrade in place. */
     void startNodes() throws Exception {
         for (int nodeId : NODE_IDS) {
             restartNode(nodeId);
@@ -154,7 +166,7 @@ final class ReleaseCluster implements AutoCloseable {
             previousProcess.destroy();
             previousProcess.onExit().join();
         }
-        processes.put(nodeId, NodeLauncher.startProcess(directory.resolve(nodeId + ".conf"), hostsOption));
+        processes.put(nodeId, NodeLauncher.startProcess(mainClass, directory.resolve(nodeId + ".conf"), hostsOption));
     }
 
     CommandResult runCommand(Object... arguments) {

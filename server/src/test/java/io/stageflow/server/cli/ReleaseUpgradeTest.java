@@ -5,6 +5,7 @@ import static io.stageflow.server.cli.ReleaseCluster.assertExtends;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.server.cli.ReleaseCluster.FolderContent;
+import io.stageflow.server.cli.ReleaseCluster.MailboxContent;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -28,17 +29,32 @@ class ReleaseUpgradeTest {
             for (var mailbox : cluster.expected.mailboxes().entrySet()) {
                 cluster.sendMessage(2, mailbox.getKey(), "After the upgrade");
                 cluster.waitUntil(() -> cluster.readBodies(mailbox.getKey()).contains("After the upgrade"));
-                assertExtends(cluster.readMailbox(mailbox.getKey()), mailbox.getValue());
+                MailboxContent content = cluster.readMailbox(mailbox.getKey());
+                assertExtends(content, mailbox.getValue());
+                assertNoUidGap(content, mailbox.getValue());
             }
-            assertThat(cluster.readLog()).doesNotContain("differs from that on nodeId", "threw an exception");
+            assertThat(cluster.readLog())
+                    .doesNotContain(
+                            "differs from that on nodeId", "threw an exception", "The data directory is a copy");
         }
+    }
+
+    private static void assertNoUidGap(MailboxContent actual, MailboxContent earlier) {
+        earlier.folders().forEach((name, earlierFolder) -> {
+            FolderContent folder = actual.folders().get(name);
+            assertThat(folder.uidNext() - earlierFolder.uidNext())
+                    .as("UIDs assigned in folder=%s since the recording", name)
+                    .isEqualTo(folder.messages().stream()
+                            .filter(message -> message.uid() >= earlierFolder.uidNext())
+                            .count());
+        });
     }
 
     /** The extracted data directories are copies, so their originals may have assigned the next UIDs. */
     @Test
     void skipsUidsOnCopiesFromBeforeTheUpgrade() throws Exception {
         try (ReleaseCluster cluster = new ReleaseCluster(directory, "0.1.0")) {
-            cluster.startNodes();
+            cluster.startNodesOnCopies();
             String user = cluster.expected.mailboxes().keySet().stream()
                     .filter(address -> !address.equals(LOAD_USER))
                     .findFirst()
