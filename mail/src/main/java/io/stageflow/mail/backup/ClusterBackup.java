@@ -56,7 +56,7 @@ public record ClusterBackup(
             FileSystemSync.syncFileSystem(unfinished);
             Files.write(
                     unfinished.resolve(Snapshot.HEADER_NAME),
-                    Snapshot.HEADER_MAPPER.writeValueAsBytes(new Snapshot.Header(
+                    Snapshot.encodeHeader(new Snapshot.Header(
                             Snapshot.FORMAT_VERSION,
                             UUID.randomUUID().toString(),
                             epochSeconds,

@@ -18,8 +18,10 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** One complete backup of a cluster, or of one shard of its keys. */
 public record Snapshot(Path directory, Header header) {
@@ -38,6 +40,7 @@ public record Snapshot(Path directory, Header header) {
             .build();
     static final String HEADER_NAME = "snapshot.json";
     static final String REGISTRY_NAME = "registry";
+    private static final String CHECKSUM_FIELD = "header_sha256";
     private static final DateTimeFormatter NAME_FORMAT =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -49,7 +52,13 @@ public record Snapshot(Path directory, Header header) {
                         .orElseThrow(() -> new TransferException("directory=" + path + " holds no complete backup"));
         Path file = directory.resolve(HEADER_NAME);
         try {
-            Header header = HEADER_MAPPER.readValue(Files.readAllBytes(file), Header.class);
+            ObjectNode fields = HEADER_MAPPER.readValue(Files.readAllBytes(file), ObjectNode.class);
+            // Earlier releases wrote no checksum.
+            JsonNode checksum = fields.remove(CHECKSUM_FIELD);
+            if (checksum != null && !computeChecksum(fields).equals(checksum.asString())) {
+                throw new IOException("file=" + file + " is damaged");
+            }
+            Header header = HEADER_MAPPER.treeToValue(fields, Header.class);
             if (header.formatVersion() != FORMAT_VERSION) {
                 throw new TransferException(
                         "file=%s has the unsupported format_version=%d".formatted(file, header.formatVersion()));
@@ -58,6 +67,15 @@ public record Snapshot(Path directory, Header header) {
         } catch (JacksonException failure) {
             throw new IOException("file=" + file + " is damaged", failure);
         }
+    }
+
+    static byte[] encodeHeader(Header header) {
+        ObjectNode fields = HEADER_MAPPER.valueToTree(header);
+        return HEADER_MAPPER.writeValueAsBytes(fields.put(CHECKSUM_FIELD, computeChecksum(fields)));
+    }
+
+    private static String computeChecksum(ObjectNode fields) {
+        return DigestUtils.sha256Hex(HEADER_MAPPER.writeValueAsBytes(fields));
     }
 
     static Optional<Path> findNewest(Path root) throws IOException {

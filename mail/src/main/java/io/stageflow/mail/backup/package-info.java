@@ -6,7 +6,7 @@
  *
  * <pre>{@code
  * restores/ID.json                       RestoreLog.Entry
- * TIME/snapshot.json                     Snapshot.Header, written last
+ * TIME/snapshot.json                     Snapshot.Header and the SHA-256 of its JSON, written last
  * TIME/registry                          length-delimited RegisterImages
  * TIME/mailboxes/KEY[0..3]/KEY/manifest  sha256(32) MailboxImage
  * TIME/mailboxes/KEY[0..3]/KEY/SHA256    a pack: one zstd frame per message

@@ -248,6 +248,16 @@ class SnapshotRestoreTest {
         assertThat(jobs.getTotals().messageCount()).isOne();
     }
 
+    /** A later time would shrink the gap that prevents the reuse of UIDs. */
+    @Test
+    void rejectsAHeaderWithADamagedTime() throws Exception {
+        writeBackup(KeyShard.ALL);
+        Path file = SnapshotSet.openSnapshots(backupDirectory).directory().resolve(Snapshot.HEADER_NAME);
+        Files.writeString(file, Files.readString(file).replace("seconds\":1", "seconds\":3"));
+
+        assertThatThrownBy(() -> SnapshotSet.openSnapshots(backupDirectory)).hasMessageContaining("is damaged");
+    }
+
     @Test
     void restoreOfOneMailboxIgnoresNewSnapshotsOfOtherShards() throws Exception {
         original.deliverMessage(ANN);
