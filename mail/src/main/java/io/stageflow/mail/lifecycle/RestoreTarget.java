@@ -13,6 +13,7 @@ import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.MessageUploads;
 import io.stageflow.mail.proto.DetachedMailboxes;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.FolderSummary;
 import io.stageflow.mail.proto.MailboxCommand;
@@ -180,7 +181,9 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
                 .filter(name -> !currentNames.contains(name))
                 .forEach(name ->
                         client.executeCommand(MailboxCommand.newBuilder().setSubscribe(name)));
-        currentNames.stream()
+        // Other names are subscriptions that a client has added since an earlier run.
+        Folders.listSubscriptions(FolderCatalog.getDefaultInstance()).stream()
+                .filter(currentNames::contains)
                 .filter(name -> name.startsWith(image.getNamePrefix())
                         && !image.getSubscriptionsList().contains(name))
                 .forEach(name ->

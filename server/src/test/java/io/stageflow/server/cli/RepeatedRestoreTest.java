@@ -91,6 +91,15 @@ class RepeatedRestoreTest {
     }
 
     @Test
+    void clusterRestoreKeepsLaterSubscriptions() throws Exception {
+        cluster.runImap("bob", "CREATE Later", "SUBSCRIBE Later");
+
+        cluster.runCommand("restore " + snapshot).assertResult(0, "; 0 messages transferred");
+
+        assertThat(cluster.runImap("bob", "LSUB \"\" Later")).isNotEmpty();
+    }
+
+    @Test
     void clusterRestoreFindsARenamedFolderAndRefillsAnErasedMailbox() throws Exception {
         cluster.runImap("dee", "RENAME Work Projects");
         cluster.runCommand("restore " + snapshot).assertResult(0, "; 0 messages transferred", "is in folder=Projects");
