@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.server.config.PrivateFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +34,9 @@ final class IndexUpgrade {
 
     private final Path indexDirectory;
     private final Path markerFile;
+    /** Holds the start of the reserved period, in epoch seconds. */
+    private final Path scheduleFile;
+
     private final boolean hadIndex;
     private long startEpochSeconds;
     private boolean needsRebuild = true;
@@ -41,6 +45,7 @@ final class IndexUpgrade {
     IndexUpgrade(Path indexDirectory) {
         this.indexDirectory = indexDirectory;
         markerFile = indexDirectory.resolveSibling(MARKER_NAME);
+        scheduleFile = indexDirectory.resolveSibling("index.scheduled");
         hadIndex = Stream.ofNullable(indexDirectory.toFile().list())
                 .flatMap(Stream::of)
                 .anyMatch(name -> name.startsWith(IndexFileNames.SEGMENTS));
@@ -72,6 +77,7 @@ final class IndexUpgrade {
                 }
                 if (!needsRebuild) {
                     PrivateFiles.writeString(markerFile, "");
+                    Files.deleteIfExists(scheduleFile);
                 }
             }
         } catch (IOException | RuntimeException failure) {
@@ -82,6 +88,10 @@ final class IndexUpgrade {
 
     /** Returns the start of this node's period. The registry holds the end of the last one. */
     private long reservePeriod(AccountRegistry registry, Instant now) throws IOException {
+        if (startEpochSeconds == 0 && scheduleFile.toFile().length() == Long.BYTES) {
+            startEpochSeconds =
+                    ByteBuffer.wrap(Files.readAllBytes(scheduleFile)).getLong();
+        }
         if (startEpochSeconds == 0) {
             long periodSeconds = MIN_PERIOD_SECONDS + measureIndexBytes() / REBUILT_BYTES_PER_SECOND;
             // Concurrent updates to one value would all succeed, so each has a random suffix.
@@ -94,6 +104,9 @@ final class IndexUpgrade {
             LOGGER.info(
                     "The search index of the previous release is rebuilt at {}",
                     Instant.ofEpochSecond(startEpochSeconds));
+            PrivateFiles.writeBytes(
+                    scheduleFile,
+                    ByteBuffer.allocate(Long.BYTES).putLong(startEpochSeconds).array());
         }
         return startEpochSeconds;
     }

@@ -42,6 +42,17 @@ class IndexUpgradeTest {
         assertThat(rebuildEpochSeconds).containsExactly(1000L, 1020L);
     }
 
+    @Test
+    void restartKeepsTheReservedPeriod(@TempDir Path directory) throws IOException {
+        advanceUpgrade(new IndexUpgrade(Files.createDirectories(directory.resolve("0/index"))), 1000);
+
+        for (long epochSeconds = 1000; epochSeconds < 1100; epochSeconds += 5) {
+            advanceUpgrade(new IndexUpgrade(Files.createDirectories(directory.resolve("1/index"))), epochSeconds);
+        }
+
+        assertThat(rebuildEpochSeconds).containsExactly(1000L, 1020L);
+    }
+
     /** The last node is upgraded at second 1000. */
     private boolean advanceUpgrade(IndexUpgrade node, long epochSeconds) {
         return node.advanceUpgrade(
