@@ -21,17 +21,36 @@ second, plus any lead over the clock that it was assigned with. The number raise
 
 **Cost.** Cluster format 2: two entries per partition, and two more point reads when a folder is opened.
 
-**Limits.** Values that an earlier release has put ahead stay ahead, since they must not fall. A value that it imported from over an hour in
-the future has no recorded lead, and still adds the generation. Restored copies know nothing of the lost state, so only the clock separates two restores.
+**Limits.** Values that an earlier release has put ahead stay ahead, since they must not fall. Restored copies know nothing of the lost state, so only the clock separates two restores.
 
 ## Regressions, found by an independent tester of this fix
 
 **A recreated folder repeated a lost value.** Quick reuse of a name runs ahead of the clock, which the added year had hidden. After a loss, every name now
-counts as retired an hour above the loss and its stored value (`newFolderExceedsTheLostValuesOfItsName`). A folder that is created or renamed soon after a
-loss is therefore up to two hours ahead, and the first rename after a loss changes the UIDVALIDITY.
+counts as retired an hour above the loss and its stored value (`newFolderExceedsTheLostValuesOfItsName`). A folder that is created soon after a
+loss is therefore up to two hours ahead.
 
-**Open, from reading.** A surviving folder gets the time of the loss, which a lost burst of deletions and creations of its name may have passed.
+That bound at first also applied to imported and renamed folders, which lost their UIDVALIDITY for good after one loss (WU5). It now applies only where
+a new value is needed (`importAndRenameKeepTheUidValidityAfterALoss`).
 
-**A second loss lowered a value (WU2).** A clock over an hour behind made the first loss add the generation, which no read stores. Folders with a recorded
-lead, even of 0, no longer do that (`lossAfterOneWithASlowClockRaisesAnUnwrittenFolder`). It remains for a value of an earlier release that is ahead of the
-first loss's clock: without the generation, two restores of one copy would repeat it.
+That repair added the loss time modulo an hour to a retired value, which fell again at each full hour (WU1). A retired value now records its lead, as a
+folder does (`restoreInTheNextHourRaisesARetiredValueThatIsAhead`). Adding the minutes instead would have brought TO2 back for such names.
+
+**A surviving folder could be below a lost burst** of deletions and creations of its name. Folders other than INBOX and Junk now get the loss time plus an hour
+(`survivingFolderExceedsTheLostValuesOfItsName`). They therefore fall in a cluster that is rebuilt within that hour.
+
+**A second loss lowered a value (WU2).** The first loss added the generation to a value over an hour ahead, no read stored that, and the condition was false at the
+second. Folders with a recorded lead never add it (`lossAfterOneWithASlowClockRaisesAnUnwrittenFolder`). For those of an earlier release, the value is now a
+monotonic function of the loss time and the value before all such losses (`secondLossRaisesAnUnwrittenFolderOfAnEarlierRelease`,
+`restoreOfAFolderOfAnEarlierReleaseExceedsTwoLostLosses`). It adds the minutes since 2027, not since 1970, so a recent value gets at most six days per year ahead.
+
+## Open
+
+| Case | Expected failure in `UidsAfterLossTest` |
+|---|---|
+| WU2: a copy is restored twice, and at both the leader's clock precedes the time in a folder's value (by an hour, except for INBOX and Junk). Both get one value. Release 09183ccf passes | `twoRestoresDifferAlthoughTheClockPrecedesTheFolder` |
+| KB42: a loss under an earlier release has put the values a year ahead. They must not fall, and a rebuilt cluster cannot know them | `uidValidityDoesNotFallInAClusterRebuiltAfterALossOfAnEarlierRelease` |
+
+By reading, a lost value that was over an hour ahead of the clock, as after a lost import of such a value, is not exceeded either. The release's year covered that.
+
+A function that increases with the loss time all the way up to a folder's value must end far above that value, which is KB42. So one of the two stays.
+The change is not undone: KB42 followed every confirmed loss and TO2 needed no wrong clock, while these cases need a wrong clock besides the loss.

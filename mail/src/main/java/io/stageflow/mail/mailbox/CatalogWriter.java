@@ -22,8 +22,8 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
     /** Bounds the entries of retired values. Names that share one can only cause a needless change of UIDVALIDITY. */
     private static final int NAME_HASH_MASK = (1 << 20) - 1;
 
-    /** Each reuse of a name adds 1 to its value, so lost commands may have run this far ahead of the clock. */
-    private static final long MAX_LOST_LEAD_SECONDS = 3600;
+    /** A folder keeps its own or its source's value if that exceeds {@code storedValue}. A new value exceeds both. */
+    private record RetiredValue(long storedValue, long maxLostValue) {}
 
     void applyCommand(MailboxCommand command, MailboxReply.Builder reply) {
         switch (command.getActionCase()) {
@@ -45,7 +45,12 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
         if (state.getStageVersion() > 1) {
             extended.setHasTimedUidValidity(catalog.getHasTimedUidValidity() || catalog.getCreatedCount() == 0);
             FolderWriter writer = openFolder(folderId);
-            writer.assignUidValidity(readRetiredValue(catalog, name), proposedUidValidity);
+            RetiredValue retired = readRetiredValue(catalog, name);
+            writer.assignUidValidity(
+                    FolderWriter.canAdoptUidValidity(retired.storedValue(), proposedUidValidity)
+                            ? retired.storedValue()
+                            : retired.maxLostValue(),
+                    proposedUidValidity);
             writer.saveFolder();
         }
         CatalogStore.writeExcerpt(state, catalog, extended.build());
@@ -121,13 +126,13 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
         // One folder can take the name that another leaves, so all old names are retired first.
         writersByOldName.forEach((folderName, writer) -> retireValue(catalog, folderName, writer.getUidValidity()));
         writersByNewName.forEach((folderName, writer) -> {
-            long retiredValue = readRetiredValue(catalog, folderName);
+            RetiredValue retired = readRetiredValue(catalog, folderName);
             // A restored cluster does not know the values that the former one has retired.
-            if (writer.getUidValidity() <= retiredValue
+            if (writer.getUidValidity() <= retired.storedValue()
                     || !writer.folder.getRestoredSourceName().isEmpty()) {
                 String guid =
                         FolderGuid.computeGuid(state.getKey(), writer.folderId, writer.getUidValidity(), writer.folder);
-                writer.assignUidValidity(Math.max(retiredValue, writer.getUidValidity()), 0);
+                writer.assignUidValidity(Math.max(retired.maxLostValue(), writer.getUidValidity()), 0);
                 if (ImportRecords.isInEffect(state)) {
                     writer.folder.setGuid(guid).setGuidUidValidity(writer.getUidValidity());
                 }
@@ -146,25 +151,31 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
     }
 
     private void retireValue(FolderCatalog catalog, String name, long uidValidity) {
-        long value = Math.max(uidValidity, readRetiredValue(catalog, name));
+        long value = Math.max(uidValidity, readRetiredValue(catalog, name).maxLostValue());
         long lossSeconds = state.getLossEpochSeconds();
-        ByteBuffer entry = lossSeconds == 0
+        long leadSeconds = Math.max(0, value - Math.max(epochSeconds, lossSeconds) - state.getLossNumber());
+        ByteBuffer entry = lossSeconds == 0 && !CommandConditions.isInEffect(state)
                 ? ByteBuffer.allocate(Long.BYTES).putLong(value)
-                : ByteBuffer.allocate(2 * Long.BYTES).putLong(value).putLong(lossSeconds);
+                : ByteBuffer.allocate(3 * Long.BYTES)
+                        .putLong(value)
+                        .putLong(lossSeconds)
+                        .putLong(leadSeconds);
         state.put(createRetiredKey(name), entry.array());
     }
 
-    /** An entry holds the value, and the time of the last loss before it if there was one. */
-    private long readRetiredValue(FolderCatalog catalog, String name) {
+    /** An entry holds the value, and from stage version 3 on the time of the last loss and its lead over the clock. */
+    private RetiredValue readRetiredValue(FolderCatalog catalog, String name) {
         ByteBuffer entry = ByteBuffer.wrap(Objects.requireNonNullElse(state.get(createRetiredKey(name)), new byte[0]));
         long value = entry.hasRemaining() ? entry.getLong() : catalog.getRetiredUidValidity();
         long lossSeconds = state.getLossEpochSeconds();
         if (lossSeconds == (entry.hasRemaining() ? entry.getLong() : 0)) {
-            return value;
+            return new RetiredValue(value, value);
         }
-        // Both terms depend on the time, so that two restores of one copy differ.
-        return Math.max(lossSeconds + state.getLossNumber(), value + lossSeconds % MAX_LOST_LEAD_SECONDS)
-                + MAX_LOST_LEAD_SECONDS;
+        long minValue = lossSeconds + state.getLossNumber();
+        long raisedValue = entry.hasRemaining()
+                ? LossUidValidity.raiseWithLead(value, minValue, entry.getLong())
+                : LossUidValidity.raiseWithoutLead(value, minValue);
+        return new RetiredValue(value, raisedValue + LossUidValidity.MAX_LOST_LEAD_SECONDS);
     }
 
     private static byte[] createRetiredKey(String name) {

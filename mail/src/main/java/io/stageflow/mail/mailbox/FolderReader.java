@@ -32,11 +32,6 @@ class FolderReader {
     /** No gap extends beyond this UID, since some clients store UIDs as signed 32-bit integers. */
     static final long MAX_SKIPPED_UID = Integer.MAX_VALUE / 2;
 
-    /** Leaves room within 32 bits for the loss number. */
-    private static final long MAX_TIMED_UID_VALIDITY = 0xffffffffL - (1 << 26);
-
-    private static final long MAX_CLOCK_SKEW_SECONDS = 3600;
-
     private static final int MAX_BLOCKS_PER_REPLY = 1024;
 
     final int folderId;
@@ -66,19 +61,23 @@ class FolderReader {
 
     /**
      * Raises the UIDVALIDITY to that of a folder created at the last loss. It then exceeds the values of the lost
-     * operations, even if those include another loss, and is not ahead of the clock.
+     * operations, even if those include another loss.
      */
     private void applyLossTime() {
         long lossSeconds = reader.getLossEpochSeconds();
         if (lossSeconds == folder.getLossEpochSeconds()) {
             return;
         }
-        long minValue = Math.min(lossSeconds + folder.getUidValidityLeadSeconds(), MAX_TIMED_UID_VALIDITY);
-        long value = Math.max(minValue, folderId + folder.getUidValidityOffset());
-        if (!folder.hasUidValidityLeadSeconds() && value > minValue + MAX_CLOCK_SKEW_SECONDS) {
-            // Earlier versions recorded no lead, so only the generation makes this value depend on the time.
-            value += reader.getLossGeneration() - reader.getLossNumber();
-            folder.setUidValidityLeadSeconds(value - lossSeconds);
+        // Lost commands may have deleted the folder and reused its name.
+        long minValue = lossSeconds + (Folders.isPermanent(folderId) ? 0 : LossUidValidity.MAX_LOST_LEAD_SECONDS);
+        long value = folderId + folder.getUidValidityOffset();
+        if (folder.hasUidValidityLeadSeconds()) {
+            value = LossUidValidity.raiseWithLead(value, minValue, folder.getUidValidityLeadSeconds());
+        } else {
+            if (!folder.hasUidValidityBeforeLosses()) {
+                folder.setUidValidityBeforeLosses(value);
+            }
+            value = Math.max(value, LossUidValidity.raiseWithoutLead(folder.getUidValidityBeforeLosses(), minValue));
         }
         folder.setUidValidityOffset(value - folderId).setLossEpochSeconds(lossSeconds);
     }

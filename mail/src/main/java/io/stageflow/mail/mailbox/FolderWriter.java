@@ -83,7 +83,7 @@ final class FolderWriter extends FolderReader {
         return Math.max(epochSeconds, state.getLossEpochSeconds()) + state.getLossNumber();
     }
 
-    private static boolean canAdoptUidValidity(long previousValue, long proposedValue) {
+    static boolean canAdoptUidValidity(long previousValue, long proposedValue) {
         return proposedValue > previousValue && proposedValue <= MAX_ADOPTED_UID_VALIDITY;
     }
 

@@ -8,6 +8,7 @@ import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MessageUploads;
 import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -127,6 +128,104 @@ class UidsAfterLossTest {
         assertThat(readUidValidity(lostState.selectInbox(), "Work")).isGreaterThan(earlierValidity);
     }
 
+    @Test
+    void secondLossRaisesAnUnwrittenFolderOfAnEarlierRelease() throws IOException {
+        long nowSeconds = Instant.now().getEpochSecond();
+        createFolder(lostState, 2, nowSeconds + 86_400);
+        long earlierValidity = readValidityAfterLoss(lostState, nowSeconds);
+
+        assertThat(readValidityAfterLoss(lostState, nowSeconds + 86_400)).isGreaterThan(earlierValidity);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-86_400, 1800, 30_000_000})
+    void restoreOfAFolderOfAnEarlierReleaseExceedsTwoLostLosses(long leadSeconds) throws IOException {
+        long nowSeconds = Instant.now().getEpochSecond();
+        createFolder(lostState, 2, nowSeconds + leadSeconds);
+        createFolder(newState, 2, nowSeconds + leadSeconds);
+        lostState.runtime.getKeyedClient().recordLoss(nowSeconds);
+        lostState.selectInbox().runCommand("APPEND Work {1+}\na");
+
+        assertThat(readValidityAfterLoss(newState, nowSeconds + 660))
+                .isGreaterThan(readValidityAfterLoss(lostState, nowSeconds + 540));
+    }
+
+    @Test
+    void survivingFolderExceedsTheLostValuesOfItsName() throws IOException {
+        long nowSeconds = Instant.now().getEpochSecond();
+        createFolder(lostState, 3, nowSeconds);
+        createFolder(newState, 3, nowSeconds);
+        Client lostClient = lostState.selectInbox();
+        for (int index = 0; index < 40; index++) {
+            lostClient.runCommand("DELETE Work");
+            lostClient.runCommand("CREATE Work");
+        }
+
+        assertThat(readValidityAfterLoss(newState, nowSeconds + 1)).isGreaterThan(readUidValidity(lostClient, "Work"));
+    }
+
+    @Test
+    void importAndRenameKeepTheUidValidityAfterALoss() throws IOException {
+        newState.runtime.getKeyedClient().recordLoss(Instant.now().getEpochSecond());
+        createFolder(newState, 3, 1_700_000_001);
+        Client client = newState.selectInbox();
+
+        client.runCommand("RENAME Work Archive");
+
+        assertThat(readUidValidity(client, "Archive")).isEqualTo(1_700_000_001);
+    }
+
+    @Test
+    void restoreInTheNextHourRaisesARetiredValueThatIsAhead() throws IOException {
+        assertSecondRestoreRaisesRetiredValue(3590, 3650);
+    }
+
+    @Test
+    void restoreInTheSameMinuteRaisesARetiredValueThatIsAhead() throws IOException {
+        assertSecondRestoreRaisesRetiredValue(0, 30);
+    }
+
+    private void assertSecondRestoreRaisesRetiredValue(long firstOffsetSeconds, long secondOffsetSeconds)
+            throws IOException {
+        long hourStartSeconds = TimeUnit.HOURS.toSeconds(Instant.now().getEpochSecond() / 3600 + 1);
+        for (ImapFixture fixture : List.of(lostState, newState)) {
+            createFolder(fixture, 3, hourStartSeconds + 86_400);
+            fixture.selectInbox().runCommand("DELETE Work");
+        }
+        lostState.runtime.getKeyedClient().recordLoss(hourStartSeconds + firstOffsetSeconds);
+        newState.runtime.getKeyedClient().recordLoss(hourStartSeconds + secondOffsetSeconds);
+        createFolder(lostState, 3, 0);
+        createFolder(newState, 3, 0);
+
+        assertThat(readUidValidity(newState.selectInbox(), "Work"))
+                .as("UIDVALIDITY after the second restore")
+                .isGreaterThan(readUidValidity(lostState.selectInbox(), "Work"));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "WU2", message = "UIDVALIDITY after the second restore")
+    void twoRestoresDifferAlthoughTheClockPrecedesTheFolder() throws IOException {
+        long nowSeconds = Instant.now().getEpochSecond();
+        createFolder(lostState, 3, nowSeconds);
+        createFolder(newState, 3, nowSeconds);
+
+        assertThat(readValidityAfterLoss(newState, nowSeconds - 80_000))
+                .as("UIDVALIDITY after the second restore")
+                .isGreaterThan(readValidityAfterLoss(lostState, nowSeconds - 86_400));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB42", message = "UIDVALIDITY of the rebuilt cluster")
+    void uidValidityDoesNotFallInAClusterRebuiltAfterALossOfAnEarlierRelease() throws IOException {
+        lostState.runtime.getKeyedClient().setStageVersion(2);
+        lostState.runtime.getKeyedClient().setLossGeneration(Instant.now().getEpochSecond() / 60);
+        long earlierValidity = readUidValidity(lostState.selectInbox(), "INBOX");
+
+        assertThat(readUidValidity(newState.selectInbox(), "INBOX"))
+                .as("UIDVALIDITY of the rebuilt cluster")
+                .isGreaterThanOrEqualTo(earlierValidity);
+    }
+
     /** An INBOX that no client has selected has no stored state. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -144,6 +243,20 @@ class UidsAfterLossTest {
 
             assertThat(client.peekState(1).getUidValidity()).isGreaterThan(earlierValidity);
         }
+    }
+
+    /** Creates the folder Work at {@code stageVersion}, and then upgrades the stage. */
+    private static void createFolder(ImapFixture fixture, int stageVersion, long uidValidity) {
+        fixture.runtime.getKeyedClient().setStageVersion(stageVersion);
+        new MailboxClient(fixture.requests, ImapFixture.USER)
+                .executeCommand(
+                        MailboxCommand.newBuilder().setCreateFolder("Work").setProposedUidValidity(uidValidity));
+        fixture.runtime.getKeyedClient().setStageVersion(3);
+    }
+
+    private static long readValidityAfterLoss(ImapFixture fixture, long lossEpochSeconds) throws IOException {
+        fixture.runtime.getKeyedClient().recordLoss(lossEpochSeconds);
+        return readUidValidity(fixture.selectInbox(), "Work");
     }
 
     private static String readSecondMessageId(ImapFixture fixture) throws IOException {
