@@ -13,5 +13,7 @@
 **Cost.** None.
 
 **Earlier subfolders (WU3),** found by an independent tester of the import fixes. One that the parent's rename had moved looked renamed by a client, so its
-own rename was ignored; the names at the start of the call now decide. If a subfolder's new name is taken, the parent keeps its name instead of failing.
-A subfolder that keeps its name in the Maildir still moves with its parent here, with a warning.
+own rename was ignored; the names at the start of the call now decide.
+If a subfolder keeps its name in the Maildir, or its new name is taken, the parent is renamed alone (`Rename.excludes_descendants`, stage version 3), and each
+subfolder follows its own GUID. Subfolders that a client has created then keep their names. The first repair left the parent under its former name.
+Tests: `importMovesOnlyTheSubfoldersThatTheSourceHasMoved` and the two `importFollowsARenameAlthough...`.

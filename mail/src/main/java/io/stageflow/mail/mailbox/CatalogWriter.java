@@ -93,7 +93,11 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
                 NameRange.ofDescendants(name),
                 NameRange.ofName(newName),
                 NameRange.ofDescendants(newName));
-        FolderCatalog renamed = Folders.renameFolder(catalog, name, newName);
+        FolderCatalog renamed = Folders.renameFolder(
+                catalog,
+                name,
+                newName,
+                command.getRenameFolder().getExcludesDescendants() && ImportRecords.isInEffect(state));
         if (state.getStageVersion() == 1) {
             CatalogStore.writeExcerpt(state, catalog, renamed);
             return;

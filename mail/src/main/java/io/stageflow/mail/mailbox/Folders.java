@@ -115,13 +115,14 @@ public final class Folders {
     }
 
     /** Renames a folder and its descendants. */
-    static FolderCatalog renameFolder(FolderCatalog catalog, String name, String newName) {
+    static FolderCatalog renameFolder(FolderCatalog catalog, String name, String newName, boolean excludesDescendants) {
         if (isPermanent(name)) {
             throw new MailboxException(MailboxReply.Status.PERMANENT_FOLDER);
         }
         FolderCatalog.Builder renamed = catalog.toBuilder();
         for (FolderEntry.Builder folder : renamed.getFoldersBuilderList()) {
-            if ((folder.getName() + "/").startsWith(name + "/")) {
+            if (folder.getName().equals(name)
+                    || (!excludesDescendants && folder.getName().startsWith(name + "/"))) {
                 folder.setName(newName + folder.getName().substring(name.length()));
             }
         }

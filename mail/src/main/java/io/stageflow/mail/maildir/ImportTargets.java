@@ -81,16 +81,12 @@ final class ImportTargets {
                     || client.findFolder(source.getSourceName()).isPresent()) {
                 return Optional.of(folder);
             }
-            try {
-                client.executeCommand(MailboxCommand.newBuilder()
-                        .setRenameFolder(MailboxCommand.Rename.newBuilder()
-                                .setName(folder.getName())
-                                .setNewName(source.getSourceName())));
-            } catch (MailboxException rejection) {
-                if (rejection.getStatus() != MailboxReply.Status.FOLDER_EXISTS) {
-                    throw rejection;
-                }
-                // The new name of a subfolder is taken.
+            MailboxCommand.Rename.Builder rename = MailboxCommand.Rename.newBuilder()
+                    .setName(folder.getName())
+                    .setNewName(source.getSourceName())
+                    .setExcludesDescendants(hasUnmovedDescendant(folder));
+            if (!tryRename(rename) && !tryRename(rename.setExcludesDescendants(true))) {
+                // Before stage version 3, a rename always includes the descendants.
                 return Optional.of(folder);
             }
             readProgress();
@@ -98,6 +94,28 @@ final class ImportTargets {
                     folder.toBuilder().setName(source.getSourceName()).build());
         }
         return Optional.empty();
+    }
+
+    private boolean hasUnmovedDescendant(FolderEntry parent) {
+        return progressByFolder.entrySet().stream().anyMatch(entry -> {
+            MaildirFolder source = sourcesByName.get(entry.getKey().getName());
+            return source != null
+                    && source.name().startsWith(parent.getName() + "/")
+                    && containsGuid(entry.getValue(), guidsBySource.computeIfAbsent(source, ImportTargets::readGuid));
+        });
+    }
+
+    /** Returns false if a new name is taken. */
+    private boolean tryRename(MailboxCommand.Rename.Builder rename) {
+        try {
+            client.executeCommand(MailboxCommand.newBuilder().setRenameFolder(rename));
+            return true;
+        } catch (MailboxException rejection) {
+            if (rejection.getStatus() != MailboxReply.Status.FOLDER_EXISTS) {
+                throw rejection;
+            }
+            return false;
+        }
     }
 
     /** Junk cannot be renamed, so its imported messages and its progress move to the folder {@code name}. */

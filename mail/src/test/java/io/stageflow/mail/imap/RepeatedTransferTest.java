@@ -171,7 +171,7 @@ class RepeatedTransferTest {
     }
 
     @Test
-    void importKeepsTheFormerNameIfASubfolderBlocksTheRename() throws Exception {
+    void importFollowsARenameAlthoughTheNewNameOfASubfolderIsTaken() throws Exception {
         writeFolder(".Work", "V8 Gaa", 1);
         writeFolder(".Work.Taxes", "V9 Gbb", 1);
         writeFolder(".Old.Taxes", "V10 Gcc", 1);
