@@ -1,9 +1,12 @@
 package io.stageflow.mail.application;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sun.net.httpserver.HttpExchange;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.maildir.ImportOptions;
+import io.stageflow.mail.maildir.ImportRun;
 import io.stageflow.mail.maildir.MaildirExporter;
 import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.maildir.TransferProgress;
@@ -15,15 +18,28 @@ import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /** The admin routes that import and export Maildirs. They reach only files below {@code rootDirectory}. */
-public record MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime, UserDirectory directory) {
+public record MigrationRoutes(
+        Path rootDirectory,
+        GraphRuntime<Envelope> runtime,
+        UserDirectory directory,
+        Cache<String, ImportRun> importsByQuery) {
     /** Shorter than the client's timeout. The client repeats a request that is not complete. */
     private static final long REQUEST_NANOS = Duration.ofSeconds(45).toNanos();
 
     /** The response; {@code directory} is the absolute path on the node. */
     public record Result(String directory, TransferProgress progress) {}
+
+    MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime, UserDirectory directory) {
+        this(
+                rootDirectory,
+                runtime,
+                directory,
+                Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(2)).build());
+    }
 
     void addRoutes(AdminServer server, NodeOperations operations) {
         server.addRoute("POST", "/mailbox/import", exchange -> {
@@ -49,6 +65,22 @@ public record MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime
                 : defaultValue;
     }
 
+    /** Equal requests with a {@code run_id} share a run. Without that run, a call checks all folders again. */
+    private TransferProgress continueImport(
+            HttpExchange exchange, String mailbox, Path maildir, BooleanSupplier mayContinue)
+            throws IOException, InterruptedException {
+        String key = mailbox + "?" + exchange.getRequestURI().getRawQuery();
+        ImportRun run = getOption(exchange, "run_id", text -> text, "").isEmpty()
+                ? null
+                : Objects.requireNonNullElseGet(importsByQuery.asMap().remove(key), ImportRun::new);
+        TransferProgress progress = new MaildirImporter(runtime, mailbox, readImportOptions(exchange), mayContinue, run)
+                .importMailbox(maildir);
+        if (run != null && !progress.isComplete()) {
+            importsByQuery.put(key, run);
+        }
+        return progress;
+    }
+
     private AdminServer.Response transferMailbox(HttpExchange exchange, boolean isImport) throws InterruptedException {
         Path root = rootDirectory.toAbsolutePath().normalize();
         Path maildir =
@@ -70,8 +102,7 @@ public record MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime
                     new Result(
                             maildir.toString(),
                             isImport
-                                    ? new MaildirImporter(runtime, mailbox, readImportOptions(exchange), mayContinue)
-                                            .importMailbox(maildir)
+                                    ? continueImport(exchange, mailbox, maildir, mayContinue)
                                     : new MaildirExporter(
                                                     runtime,
                                                     mailbox,

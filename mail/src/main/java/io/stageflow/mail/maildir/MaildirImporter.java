@@ -30,13 +30,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One call of an import. */
 public final class MaildirImporter {
@@ -45,21 +44,30 @@ public final class MaildirImporter {
     private final ImportOptions options;
     private final BooleanSupplier mayContinue;
     private final List<String> warnings = new ArrayList<>();
-    private final List<String> errors = new ArrayList<>();
-    /** The ids of the folders that have messages from an earlier call. */
-    private final Map<MaildirFolder, Integer> resumedFolderIds = new LinkedHashMap<>();
-
-    private final Set<Integer> targetFolderIds = new HashSet<>();
+    private final ImportRun run;
+    private final boolean stopsBetweenFolders;
     private final Set<MaildirFolder> startedFolders = new HashSet<>();
 
     /** The mailbox of which the Maildir is an export, or an empty string. */
     private String exportedMailbox = "";
 
-    private boolean hasSourceFiles;
-
     /** Creates an importer that stops between messages once {@code mayContinue} returns false. */
     public MaildirImporter(
             GraphRuntime<Envelope> runtime, String mailbox, ImportOptions options, BooleanSupplier mayContinue) {
+        this(runtime, mailbox, options, mayContinue, null);
+    }
+
+    /**
+     * If the next call gets the same {@code run}, it skips the finished folders, so this one also stops between them.
+     */
+    public MaildirImporter(
+            GraphRuntime<Envelope> runtime,
+            String mailbox,
+            ImportOptions options,
+            BooleanSupplier mayContinue,
+            @Nullable ImportRun run) {
+        this.run = run == null ? new ImportRun() : run;
+        this.stopsBetweenFolders = run != null;
         this.options = options;
         this.session =
                 new ImportSession(runtime.getSource(MailGraph.IMPORT_STAGE, MailGraph.ENVELOPE), mailbox, mayContinue);
@@ -70,7 +78,7 @@ public final class MaildirImporter {
     /** A folder that fails stops no other. The last call then throws, with a description of each omission. */
     public TransferProgress importMailbox(Path root) throws IOException, InterruptedException {
         MaildirTree tree = new MaildirTree(root);
-        List<MaildirFolder> folders = tree.listFolders(errors::add);
+        List<MaildirFolder> folders = tree.listFolders(run.errors::add);
         if (Files.exists(tree.getUnfinishedMarker())) {
             throw new IOException(
                     "directory=%s is an unfinished export. Run the export again, or delete file=%s to import what it has."
@@ -79,30 +87,49 @@ public final class MaildirImporter {
         exportedMailbox = String.join("", MaildirFolder.readLines(tree.getExportMarker()));
         ImportTargets targets = new ImportTargets(client, folders);
         for (MaildirFolder folder : targets.orderSources(folders)) {
-            if (!importFolderOnce(targets, folder)) {
+            if (!run.finishedFolders.contains(folder)
+                    && (!importFolderOnce(targets, folder) || mustStopAfterFolder())) {
                 return createProgress(/* isComplete= */ false);
             }
         }
-        for (Map.Entry<MaildirFolder, Integer> entry : resumedFolderIds.entrySet()) {
+        for (MaildirFolder folder : folders) {
+            Integer folderId = run.resumedFolderIds.get(folder);
+            if (folderId == null) {
+                continue;
+            }
             if (session.getMessageCount() > 0 && !mayContinue.getAsBoolean()) {
                 return createProgress(/* isComplete= */ false);
             }
-            copyChanges(entry.getKey(), entry.getValue());
+            copyChanges(folder, folderId);
+            run.resumedFolderIds.remove(folder);
+            if (mustStopAfterFolder()) {
+                return createProgress(/* isComplete= */ false);
+            }
         }
-        tree.readSubscriptions()
-                .forEach(name ->
-                        client.executeCommand(MailboxCommand.newBuilder().setSubscribe(name)));
-        if (errors.isEmpty()) {
+        for (String name : tree.readSubscriptions()) {
+            if (run.subscribedNames.add(name)) {
+                client.executeCommand(MailboxCommand.newBuilder().setSubscribe(name));
+                if (mustStopAfterFolder()) {
+                    return createProgress(/* isComplete= */ false);
+                }
+            }
+        }
+        if (run.errors.isEmpty()) {
             reportRemovedFolders(targets);
         }
         TransferProgress progress = createProgress(/* isComplete= */ true);
-        if (!errors.isEmpty()) {
-            errors.addAll(warnings);
+        if (!run.errors.isEmpty()) {
+            run.errors.addAll(warnings);
             progress.queueIdRanges()
-                    .forEach(range -> errors.add(session.getMessageCount() + " other messages are queued as " + range));
-            throw new IOException("The import is incomplete.\n" + String.join("\n", errors));
+                    .forEach(range ->
+                            run.errors.add(session.getMessageCount() + " other messages are queued as " + range));
+            throw new IOException("The import is incomplete.\n" + String.join("\n", run.errors));
         }
         return progress;
+    }
+
+    private boolean mustStopAfterFolder() {
+        return stopsBetweenFolders && !mayContinue.getAsBoolean();
     }
 
     private static String describeFailure(Exception failure) {
@@ -117,22 +144,28 @@ public final class MaildirImporter {
         return new TransferProgress(session.getMessageCount(), isComplete, warnings, session.listQueueIdRanges());
     }
 
-    /** Returns false if the call must end. A failure is added to {@link #errors}. */
+    /** Returns false if the call must end. A failure is added to {@link ImportRun#errors}. */
     private boolean importFolderOnce(ImportTargets targets, MaildirFolder folder)
             throws IOException, InterruptedException {
-        try {
-            return !startedFolders.add(folder) || importFolder(targets, folder);
-        } catch (IOException | InvalidPathException | MailboxException failure) {
-            errors.add("directory=" + folder.directory() + ": " + describeFailure(failure));
-            session.awaitCommits();
+        if (run.finishedFolders.contains(folder) || !startedFolders.add(folder)) {
             return true;
         }
+        try {
+            if (!importFolder(targets, folder)) {
+                return false;
+            }
+        } catch (IOException | InvalidPathException | MailboxException failure) {
+            run.errors.add("directory=" + folder.directory() + ": " + describeFailure(failure));
+            session.awaitCommits();
+        }
+        run.finishedFolders.add(folder);
+        return true;
     }
 
     /** Returns whether no message remains. */
     private boolean importFolder(ImportTargets targets, MaildirFolder folder) throws IOException, InterruptedException {
         SourceFolder source = new SourceFolder(folder, options.assumesExpunges());
-        hasSourceFiles |= source.hasFiles();
+        run.hasSourceFiles |= source.hasFiles();
         // A folder that was renamed in the Maildir must release its former name first.
         Optional<MaildirFolder> renamedFolder = targets.findRenamedSource(folder.name(), source.uidList.getGuid());
         if (renamedFolder.isPresent() && !importFolderOnce(targets, renamedFolder.get())) {
@@ -172,7 +205,7 @@ public final class MaildirImporter {
                     .formatted(folder.name(), action.getSourceUidValidity(), uidValidity));
         }
         if (isResumed) {
-            resumedFolderIds.put(folder, command.getFolderId());
+            run.resumedFolderIds.put(folder, command.getFolderId());
         }
         return isComplete;
     }
@@ -229,7 +262,7 @@ public final class MaildirImporter {
         int folderId = earlierTarget
                 .map(FolderEntry::getFolderId)
                 .orElseGet(() -> client.findFolderId(name, MailboxReply.Status.NO_SUCH_TARGET));
-        targetFolderIds.add(folderId);
+        run.targetFolderIds.add(folderId);
         MailboxReply target = client.peekState(folderId);
         if (deletedImport.isPresent() && target.getState().getSourceUidValidity() == 0) {
             client.executeCommand(ImportRecords.createReplacement(folderId, target.getState(), deletedImport.get()));
@@ -256,9 +289,9 @@ public final class MaildirImporter {
         SourceChanges changes =
                 new SourceChanges(client, folderId, new SourceFolder(folder, options.assumesExpunges()));
         if (changes.countExpunges() > 0) {
-            if (!hasSourceFiles) {
+            if (!run.hasSourceFiles) {
                 // The old server's mailbox was probably emptied after the migration.
-                errors.add(
+                run.errors.add(
                         "The Maildir has no message left, so folder=%s keeps its messages.".formatted(folder.name()));
                 return;
             }
@@ -270,7 +303,7 @@ public final class MaildirImporter {
 
     private void reportRemovedFolders(ImportTargets targets) {
         for (FolderEntry folder : targets.listImportedFolders()) {
-            if (!targetFolderIds.contains(folder.getFolderId())) {
+            if (!run.targetFolderIds.contains(folder.getFolderId())) {
                 warnings.add("folder=%s is from an earlier import and not in this Maildir. It is kept."
                         .formatted(folder.getName()));
             }

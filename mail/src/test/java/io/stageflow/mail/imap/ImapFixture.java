@@ -147,7 +147,7 @@ final class ImapFixture implements AutoCloseable {
     }
 
     @SuppressWarnings("unchecked") // The proxy implements the interface for the runtime's own type argument.
-    private GraphRuntime<Envelope> createInterceptedRuntime() {
+    GraphRuntime<Envelope> createInterceptedRuntime() {
         return (GraphRuntime<Envelope>) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {GraphRuntime.class},

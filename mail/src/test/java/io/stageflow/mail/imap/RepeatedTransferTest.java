@@ -11,6 +11,7 @@ import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.InterceptingClient;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.maildir.ImportOptions;
+import io.stageflow.mail.maildir.ImportRun;
 import io.stageflow.mail.maildir.MaildirExporter;
 import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.maildir.TransferProgress;
@@ -28,7 +29,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -180,7 +183,59 @@ class RepeatedTransferTest {
         writeFolder(".Old", "V8 Gaa", 2);
 
         assertThat(importMaildir().messageCount()).isOne();
-        assertMessageCount("Work", 2);
+        assertMessageCount("Old", 2);
+        assertMessageCount("Work/Taxes", 1);
+    }
+
+    @Test
+    void importFollowsARenameAlthoughARemovedSubfolderConflicts() throws Exception {
+        writeFolder(".Work", "V8 Gaa", 1);
+        writeFolder(".Work.Taxes", "V9 Gbb", 2);
+        writeFolder(".Old.Taxes", "V10 Gcc", 3);
+        importMaildir();
+        Files.move(maildir.resolve(".Work.Taxes"), directory.resolve("removed"));
+        Files.move(maildir.resolve(".Work"), maildir.resolve(".Old"));
+
+        importMaildir();
+
+        assertMessageCount("Old", 1);
+        assertMessageCount("Work/Taxes", 2);
+        assertMessageCount("Old/Taxes", 3);
+    }
+
+    @Test
+    void importMovesOnlyTheSubfoldersThatTheSourceHasMoved() throws Exception {
+        writeFolder(".Work", "V8 Gaa", 1);
+        writeFolder(".Work.Taxes", "V9 Gbb", 2);
+        writeFolder(".Work.Travel", "V10 Gcc", 3);
+        importMaildir();
+        Files.move(maildir.resolve(".Work"), maildir.resolve(".Old"));
+        Files.move(maildir.resolve(".Work.Travel"), maildir.resolve(".Old.Travel"));
+
+        assertThat(importMaildir().warnings()).isEmpty();
+        assertMessageCount("Old", 1);
+        assertMessageCount("Work/Taxes", 2);
+        assertMessageCount("Old/Travel", 3);
+    }
+
+    @Test
+    void importEndsAlthoughNoCallHasTimeForAllFolders() throws Exception {
+        for (int index = 1; index <= 20; index++) {
+            writeFolder(".F" + index, "V%d Ga%<d".formatted(index), 2);
+        }
+        assertThat(importInShortCalls(new ImportRun()))
+                .as("messages, including two of INBOX")
+                .isEqualTo(42);
+
+        for (int index = 1; index <= 20; index++) {
+            Path file = maildir.resolve(".F" + index, "cur", "m1");
+            Files.move(file, file.resolveSibling("m1:2,S"));
+        }
+        assertThat(importInShortCalls(new ImportRun())).isZero();
+        for (int index = 1; index <= 20; index++) {
+            assertThat(runCommand("STATUS F%d (MESSAGES UNSEEN)".formatted(index)))
+                    .contains("MESSAGES 2 UNSEEN 1");
+        }
     }
 
     @Test
@@ -582,6 +637,34 @@ class RepeatedTransferTest {
     private TransferProgress importExport(ImapFixture target) throws Exception {
         return new MaildirImporter(target.runtime, ImapFixture.USER, ImportOptions.DEFAULT, () -> true)
                 .importMailbox(directory.resolve("export"));
+    }
+
+    /** Returns the message count. Each call reaches its deadline after five commands, and must then end soon. */
+    private long importInShortCalls(ImportRun run) throws Exception {
+        AtomicInteger commandCount = new AtomicInteger();
+        fixture.requests.interceptCommand(
+                _ -> {
+                    commandCount.incrementAndGet();
+                    return false;
+                },
+                Supplier::get);
+        long messageCount = 0;
+        for (int callCount = 0; callCount < 100; callCount++) {
+            commandCount.set(0);
+            TransferProgress progress = new MaildirImporter(
+                            fixture.createInterceptedRuntime(),
+                            ImapFixture.USER,
+                            ImportOptions.DEFAULT,
+                            () -> commandCount.get() < 5,
+                            run)
+                    .importMailbox(maildir);
+            assertThat(commandCount.get()).isLessThan(10);
+            messageCount += progress.messageCount();
+            if (progress.isComplete()) {
+                return messageCount;
+            }
+        }
+        throw new AssertionError("the import makes no progress after messageCount=" + messageCount);
     }
 
     private TransferProgress importMaildir() throws Exception {

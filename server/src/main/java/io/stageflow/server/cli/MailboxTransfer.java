@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -128,6 +129,7 @@ final class MailboxTransfer {
         Map<String, Object> parameters = new HashMap<>(options);
         parameters.put("address", entry.address);
         parameters.put("maildir", entry.maildir);
+        parameters.put("run_id", UUID.randomUUID());
         long messageCount = 0;
         Set<String> warnings = new LinkedHashSet<>();
         List<String> queueIdRanges = new ArrayList<>();
