@@ -110,6 +110,11 @@ public final class ControlRoutes {
     }
 
     private CompletableFuture<ClusterMap> removeNode(NodeInfo node) {
+        if (node.nodeId() == nodeSettings.nodeId()) {
+            throw new UserError(
+                    "nodeId=" + node.nodeId()
+                            + " cannot remove itself, because it would stop before its reply. Run the command through another node.");
+        }
         if (node.state() == NodeInfo.State.DRAINING
                 && !clusterNode.getMembership().getMap().holdsData(node.nodeId())
                 && isDeletingBodies(node.nodeId())) {

@@ -14,6 +14,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
@@ -46,9 +47,16 @@ final class AdminOptions {
     private boolean printsJson;
 
     AdminClient createClient() throws IOException {
+        return createClient(_ -> true);
+    }
+
+    /** {@code nodeIdFilter} selects among the nodes of a local cluster. */
+    AdminClient createClient(IntPredicate nodeIdFilter) throws IOException {
         if (target.clusterDirectory != null) {
             return new LocalCluster(target.clusterDirectory)
-                    .createClient(ClusterFile.readFile(target.clusterDirectory).nodes());
+                    .createClient(ClusterFile.readFile(target.clusterDirectory).nodes().stream()
+                            .filter(node -> nodeIdFilter.test(node.id()))
+                            .toList());
         }
         if (target.configurationFile != null) {
             return createNodeClient(Settings.readFile(target.configurationFile));

@@ -2,6 +2,7 @@ package io.stageflow.server.cli;
 
 import io.stageflow.cluster.topology.StopCheck;
 import io.stageflow.mail.application.MailApplication;
+import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.UserError;
 import io.stageflow.server.node.ApplicationLoader;
@@ -128,7 +129,11 @@ final class NodeCommand implements Callable<Integer> {
 
     @Command(name = "remove", description = "Remove a node that is drained, or lost and replaced. Its process stops.")
     void removeNode(@Mixin AdminOptions admin, @Mixin NodeOption node) throws IOException, InterruptedException {
-        changeNode(admin, node, "remove", "is removed");
+        try (AdminClient client = admin.createClient(nodeId -> nodeId != node.nodeId)) {
+            admin.printResult(
+                    client.sendRequest("POST", "/nodes/remove", Map.of("id", node.nodeId), Object.class),
+                    () -> System.out.printf("Node %d is removed.%n", node.nodeId));
+        }
     }
 
     @Command(

@@ -2,7 +2,9 @@ package io.stageflow.server.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.node.NodeProcess;
 import io.stageflow.server.tls.NodeCredentials;
 import jakarta.mail.Folder;
@@ -15,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -123,10 +126,34 @@ class OperatorCommandsTest {
                 "cluster status",
                 result -> result.exitCode() == 0 && result.output().lines().count() == 5);
         cluster.waitUntil("node drain --id 3", result -> result.output().contains("holds data of 0 copysets"));
+        assertRefusalsOfDrainedNode(3);
         cluster.runCommand("node remove --id 3").assertResult(0, "Node 3 is removed");
         assertThat(cluster.awaitExitCode(3)).isEqualTo(NodeProcess.EXCLUDED_EXIT_CODE);
         assertThat(directory.resolve("data-3")).isDirectoryNotContaining("glob:**/{log,raft,state}*");
         cluster.runCommand("node drain --id 99").assertResult(1, "nodeId=99 is not in the cluster map");
+    }
+
+    /** Import and restore are single requests here, because their commands repeat one that makes no progress. */
+    private static void assertRefusalsOfDrainedNode(int nodeId) throws Exception {
+        try (AdminClient client = new AdminClient(List.of(cluster.getUrl(nodeId)), directory.resolve("authority"))) {
+            cluster.waitUntil(
+                    "cluster status",
+                    _ -> runThroughNode(nodeId, "drain").output().contains("holds data of 0 copysets"));
+            assertSoftly(softly -> {
+                softly.assertThatThrownBy(() -> client.sendRequest("POST", "/mailbox/import", Map.of(), Object.class))
+                        .hasMessageContaining("has no slots")
+                        .hasNoCause();
+                softly.assertThatThrownBy(() -> client.exchangeBytes("/restore/batch", new byte[0]))
+                        .hasMessageContaining("has no slots")
+                        .hasNoCause();
+                softly.check(() -> runThroughNode(nodeId, "remove").assertResult(1, "cannot remove itself"));
+            });
+        }
+    }
+
+    private static CommandResult runThroughNode(int nodeId, String action) {
+        return CommandResult.runCommand(
+                "node", action, "--id", nodeId, "--config", directory.resolve(nodeId + ".conf"));
     }
 
     @Test
