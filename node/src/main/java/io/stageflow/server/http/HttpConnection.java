@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.CodecException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -20,6 +21,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.RequestNotStoredException;
@@ -63,6 +65,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     private boolean hasAuthorizedRequest;
     private boolean isClosing;
     private boolean isInputShutDown;
+    private boolean isOutputShutDown;
     private boolean isPaused;
 
     HttpConnection(
@@ -94,7 +97,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof Response response) {
+        if (event instanceof Response response && !isClosing) {
             addResponse(context, CompletableFuture.completedFuture(response), false);
         } else if (event instanceof Expectation(HttpMessage head) && !isClosing) {
             Response response = answerExpectation(head);
@@ -205,10 +208,35 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             if (hasFailed || !pending.keepsAlive()) {
                 isClosing = true;
                 pendingResponses.clear();
-                context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+                if (!hasFailed
+                        && pending.future().resultNow().statusCode() >= 400
+                        && context.channel() instanceof DuplexChannel channel
+                        && !isInputShutDown) {
+                    shutDownOutput(channel);
+                } else {
+                    context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+                }
             }
         }
         updateAutoRead(context);
+    }
+
+    /**
+     * A close with unread input resets the connection, which can discard the response (RFC 9112 9.6). The channel
+     * instead discards its input until that ends, or until the idle timeout.
+     */
+    private void shutDownOutput(DuplexChannel channel) {
+        isOutputShutDown = true;
+        SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
+        ChannelFutureListener socketShutdown =
+                _ -> channel.shutdownOutput().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        // closeOutbound discards the writes that are not flushed yet.
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER)
+                .addListener(
+                        tlsHandler == null
+                                ? socketShutdown
+                                : (ChannelFutureListener)
+                                        _ -> tlsHandler.closeOutbound().addListener(socketShutdown));
     }
 
     /** A read after the end of the input would close the channel before the last responses. */
@@ -217,7 +245,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
                 .config()
                 .setAutoRead(!isPaused
                         && !isInputShutDown
-                        && context.channel().isWritable()
+                        && (isOutputShutDown || context.channel().isWritable())
                         && pendingResponses.size() < MAX_PENDING_RESPONSE_COUNT);
     }
 

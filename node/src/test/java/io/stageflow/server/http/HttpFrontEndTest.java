@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpFrontEndTest {
     private static final Codec<Integer> NUMBER = Json.createCodec(Integer.class);
@@ -137,6 +138,30 @@ class HttpFrontEndTest {
             String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);
             assertThat(responses.lines().filter(line -> line.endsWith("200 OK")).count())
                     .isEqualTo(requestCount);
+        } finally {
+            eventLoops.shutdownGracefully();
+        }
+    }
+
+    /** The body exceeds the socket buffers, so the client is still writing when the response is sent. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answersAClientThatSendsAWholeOversizedBody(boolean usesTls, @TempDir Path directory) throws Exception {
+        NodeCredentials credentials = new NodeCredentials(NodeCredentials.issueCredentials(directory, "localhost"));
+        var eventLoops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+        var listener = new HttpListener(
+                address, usesTls ? ReloadingKeyManager.createServerContext(() -> credentials) : null, null);
+        SocketFactory sockets = usesTls
+                ? NodeCredentials.createClientContext(directory).getSocketFactory()
+                : SocketFactory.getDefault();
+        try (Socket socket = sockets.createSocket(
+                address.getAddress(), frontEnd.start(eventLoops, listener).getPort())) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream().write((formatPost("1".repeat(20_000_000)) + formatPost("2")).getBytes(UTF_8));
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 413")
+                    .containsOnlyOnce("HTTP/1.1");
+            assertThat(runtime.listRequests()).isEmpty();
         } finally {
             eventLoops.shutdownGracefully();
         }
