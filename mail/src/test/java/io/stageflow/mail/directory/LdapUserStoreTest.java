@@ -148,6 +148,29 @@ class LdapUserStoreTest {
         }
     }
 
+    /** An empty result is a 550. Either the mailbox or a temporary failure would be correct. */
+    @Test
+    @ExpectedFailure(issue = "CM6", message = "permanent refusal of a user that only the replica lacks")
+    void doesNotRefuseAUserThatALaggingReplicaLacks() throws IOException {
+        Server primary = new Server("", formatUser("bob"));
+        Server replica = new Server("");
+        List<String> urls = List.of(primary.url, replica.url);
+        try (TestProcess _ = replica.startProcess()) {
+            try (TestProcess _ = primary.startProcess()) {
+                assertThat(resolveMailboxes(openDirectory(urls, List.of(), "o=test"), BOB))
+                        .containsExactly(BOB);
+            }
+            assertThat(openDirectory(urls, List.of(), "o=test")
+                            .resolveRecipient(BOB)
+                            .handle((accounts, failure) -> failure == null
+                                    ? accounts.isEmpty()
+                                    : !(failure.getCause() instanceof UnavailableException))
+                            .join())
+                    .as("permanent refusal of a user that only the replica lacks")
+                    .isFalse();
+        }
+    }
+
     @Test
     void treatsARefusedBindAsAFailedLogin() throws Exception {
         Server server = new Server("disallow bind_simple");
