@@ -9,6 +9,7 @@ import io.stageflow.mail.search.TextCondition.BodyText;
 import io.stageflow.mail.search.TextCondition.HeaderText;
 import io.stageflow.mail.search.TextCondition.MessageText;
 import io.stageflow.mail.search.TextCondition.SentDate;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -157,6 +158,13 @@ class IndexedMailSearchTest {
         for (String text : List.of("京都", "東京 上海", "北京 海", "山 海", "北京 上 山", "山 川 川", "京 上 abc")) {
             fixture.assertMatches(new BodyText(text));
         }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "WI5", message = "scanned: ")
+    void matchesNoPhraseAcrossPunctuationBetweenEqualCharacters() throws IOException {
+        fixture.addMessages("\n東京都", "\n東京、京都");
+        fixture.assertMatches(new BodyText("東京都"), 1);
     }
 
     @Test
