@@ -59,6 +59,9 @@ public final class FileUserStore implements UserStore {
     private volatile boolean isStale;
     private volatile boolean isRecordingFailing;
 
+    /** Guarded by {@link #versionLock}. */
+    private boolean isRecordingLogged;
+
     private long nextVersionNumber;
     /** The file of the last check. It is open until it has been loaded. */
     private volatile OpenUserFile observedFile;
@@ -207,9 +210,10 @@ public final class FileUserStore implements UserStore {
                 previous.deleteTemporaryFile();
             }
             enqueueVersion();
+            isStale = false;
+            LOGGER.info("Loaded userFile={} with entryCount={}", userFile, getEntryCount());
+            isRecordingLogged = false;
         }
-        isStale = false;
-        LOGGER.info("Loaded userFile={} with entryCount={}", userFile, getEntryCount());
         recorder.execute(this::recordVersions);
     }
 
@@ -245,11 +249,22 @@ public final class FileUserStore implements UserStore {
                                     getAccounts().registry(), indexFile, nanoClock.getAsLong(), this::unmapLater);
                 } while (queuedVersion != version);
                 isRecordingFailing = false;
+                logRecording();
             } catch (IOException | RuntimeException failure) {
                 if (!isRecordingFailing && hasUnrecordedVersion()) {
                     LOGGER.info("Cannot record the changes of userFile={} yet: {}", userFile, failure.toString());
                     isRecordingFailing = true;
                 }
+            }
+        }
+    }
+
+    /** Operators wait for this line before they reuse an address, so it covers every version loaded before it. */
+    private void logRecording() {
+        synchronized (versionLock) {
+            if (!isRecordingLogged && !hasUnrecordedVersion()) {
+                isRecordingLogged = true;
+                LOGGER.info("Recorded userFile={} with entryCount={}", userFile, getEntryCount());
             }
         }
     }

@@ -3,18 +3,25 @@ package io.stageflow.mail.directory;
 import static io.stageflow.mail.directory.TestNode.formatUser;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 /** Frequent edits of the user file, of which two nodes load different subsets. */
 class UserFileBacklogTest {
@@ -88,6 +95,52 @@ class UserFileBacklogTest {
 
         assertThat(node.logIn(BOB, "second")).isNotEqualTo(BOB);
         assertThat(node.logIn(dave, "fourth")).isEqualTo(carol);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "WI4", message = "mailbox of a new user after an unrecorded removal")
+    void separatesUsersIfOnlyAnIsolatedNodeHasLoadedTheRemoval() throws IOException {
+        TestNode isolatedNode = new TestNode(cluster, testDirectory, formatUser(BOB, "first"));
+        TestNode connectedNode = new TestNode(cluster, testDirectory, formatUser(BOB, "first"));
+        cluster.deliverMessage(BOB);
+        isolatedNode.isIsolated = true;
+        isolatedNode.loadFile();
+        connectedNode.loadFile(formatUser(BOB, "second"));
+
+        assertThat(connectedNode.logIn(BOB, "second"))
+                .as("mailbox of a new user after an unrecorded removal")
+                .isNotEqualTo(BOB);
+    }
+
+    @Test
+    void logsTheRecordingOnlyOnceTheAddressCanBeReused() throws IOException {
+        TestNode node = new TestNode(cluster, testDirectory, formatUser(BOB, "first"));
+        TestNode otherNode = new TestNode(cluster, testDirectory, formatUser(BOB, "first"));
+        cluster.deliverMessage(BOB);
+        Logger logger = (Logger) LoggerFactory.getLogger(FileUserStore.class);
+        ListAppender<ILoggingEvent> appender = new ListAppender<>();
+        Predicate<ILoggingEvent> isRecordingLine =
+                event -> event.getFormattedMessage().startsWith("Recorded userFile=" + testDirectory);
+        Level originalLevel = logger.getLevel();
+        appender.start();
+        logger.addAppender(appender);
+        logger.setLevel(Level.INFO);
+        try {
+            node.isIsolated = true;
+            node.loadFile();
+            assertThat(List.copyOf(appender.list)).noneMatch(isRecordingLine);
+            node.isIsolated = false;
+            node.store.synchronizeRegistry();
+            node.store.synchronizeRegistry();
+            assertThat(List.copyOf(appender.list)).filteredOn(isRecordingLine).hasSize(1);
+        } finally {
+            logger.detachAppender(appender);
+            logger.setLevel(originalLevel);
+        }
+
+        otherNode.loadFile(formatUser(BOB, "second"));
+        node.loadFile(formatUser(BOB, "second"));
+        assertThat(otherNode.logIn(BOB, "second")).isNotEqualTo(BOB);
     }
 
     @Test
