@@ -35,7 +35,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,7 +94,8 @@ public final class DistributedQueue<I, O> {
     private final ConsumerSelector consumers;
     private final List<BiConsumer<I, O>> outputListeners = new CopyOnWriteArrayList<>();
     private final Queue<Task> interruptedTasks = new ArrayDeque<>();
-    private @Nullable Task runningInterruptedTask;
+    private final List<Task> runningInterruptedTasks = new ArrayList<>();
+    private int interruptedConcurrencyLimit = 1;
     private List<Task> pendingTasks = new ArrayList<>();
     private EventLoop.Timer retryTimer = () -> {};
     private boolean isDispatchScheduled;
@@ -179,28 +179,40 @@ public final class DistributedQueue<I, O> {
         scheduleDispatch();
     }
 
-    /** Interrupted tasks run one at a time, so that the cause of a crash does not interrupt the others again. */
+    /**
+     * After each interruption, interrupted tasks run one at a time, so that its cause does not interrupt the others
+     * again. Each completed one raises that limit by one. A task with several interruptions always runs alone.
+     */
     private void retryInterruptedTask(Task task) {
         eventLoop.schedule(MIN_INTERRUPTION_DELAY_NANOS + selectJitterNanos(), () -> {
             interruptedTasks.add(task);
-            startInterruptedTask();
+            startInterruptedTasks();
         });
         endInterruptedTask(task);
     }
 
-    private void startInterruptedTask() {
+    private void startInterruptedTasks() {
         interruptedTasks.removeIf(task -> task.output.isDone());
-        if (runningInterruptedTask == null && !interruptedTasks.isEmpty()) {
+        while (!interruptedTasks.isEmpty() && canStartInterruptedTask(interruptedTasks.element())) {
             Task task = interruptedTasks.remove();
-            runningInterruptedTask = task;
+            runningInterruptedTasks.add(task);
             enqueueTask(task);
         }
     }
 
+    private boolean canStartInterruptedTask(Task task) {
+        return runningInterruptedTasks.isEmpty()
+                || (runningInterruptedTasks.size() < interruptedConcurrencyLimit
+                        && task.interruptionCount == 1
+                        && runningInterruptedTasks.stream().allMatch(running -> running.interruptionCount == 1));
+    }
+
     private void endInterruptedTask(Task task) {
-        if (task.equals(runningInterruptedTask)) {
-            runningInterruptedTask = null;
-            startInterruptedTask();
+        if (runningInterruptedTasks.removeIf(task::equals)) {
+            if (task.output.isDone() && task.interruptionCount == 1) {
+                interruptedConcurrencyLimit++;
+            }
+            startInterruptedTasks();
         }
     }
 
@@ -384,7 +396,10 @@ public final class DistributedQueue<I, O> {
             if (result instanceof StageResult.Failed<O>) {
                 task.hasFailedOnSeveralNodes |= task.failureCount++ > 0 && task.failedNodeId != consumer.nodeId;
                 task.failedNodeId = consumer.nodeId;
-            } else if (task.interruptionCount++ == 0) {
+                return;
+            }
+            interruptedConcurrencyLimit = 1;
+            if (task.interruptionCount++ == 0) {
                 task.output.whenComplete((_, _) -> endInterruptedTask(task));
             }
         }

@@ -7,7 +7,9 @@ import io.stageflow.core.graph.ServiceCrashException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.simulation.SimulatedProcess;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,23 @@ class ServiceOutageTest {
         cluster.awaitItemCount(REQUEST_IDS.size() + 1);
         assertThat(cluster.appliedItems).containsAll(REQUEST_IDS).contains(-100);
         assertThat(crashCount).hasValue(3);
+    }
+
+    @Test
+    void oneCrashDuringManySlowCallsDelaysNoRequestBeyondThirtySeconds() {
+        long startNanos = getNanoTime();
+        long slowCallNanos = Duration.ofSeconds(3).toNanos();
+        Set<Integer> interruptedIds = new HashSet<>();
+        cluster.work = (environment, requestId) -> {
+            if (interruptedIds.add(requestId)) {
+                throw new ServiceCrashException("the connection was reset");
+            }
+            SimulatedProcess.blockTask(environment, slowCallNanos);
+        };
+        REQUEST_IDS.forEach(requestId -> cluster.sendRequest(cluster.openSession(0), requestId));
+        cluster.awaitItemCount(REQUEST_IDS.size());
+        assertThat(cluster.appliedItems).containsExactlyInAnyOrderElementsOf(REQUEST_IDS);
+        assertThat(Duration.ofNanos(getNanoTime() - startNanos)).isLessThan(Duration.ofSeconds(30));
     }
 
     @Test
