@@ -72,6 +72,24 @@ class MajorityAvailabilityTest {
         }
     }
 
+    @Test
+    void restartedNodeRunsCommandsWithoutAMajorityOfItsPartners() {
+        LogCluster fiveNodes = new LogCluster(1, 5);
+        List<Integer> memberIds = fiveNodes.initialMap.getGroupCopyset(0).nodeIds();
+        fiveNodes.simulation.advanceTime(Duration.ofSeconds(5));
+        IntStream.range(0, 5)
+                .filter(nodeId -> !memberIds.contains(nodeId))
+                .forEach(nodeId -> fiveNodes.machines.getMachine(nodeId).kill());
+        fiveNodes.clientNodeId = memberIds.getFirst();
+        fiveNodes.machines.getMachine(fiveNodes.clientNodeId).kill();
+        fiveNodes.machines.getMachine(fiveNodes.clientNodeId).start();
+        fiveNodes.simulation.advanceTime(Duration.ofSeconds(10));
+
+        assertThat(fiveNodes.findFailure(
+                        node -> node.getKeyedClient().executeCommand(fiveNodes.findKey(0), new byte[] {1})))
+                .isEmpty();
+    }
+
     private List<Integer> listUnavailablePartitionIds(int clientNodeId) {
         cluster.clientNodeId = clientNodeId;
         return IntStream.range(0, cluster.initialMap.getPartitionCount())

@@ -61,12 +61,14 @@ public final class StreamOpener {
 
     /** Opens a stream, at once or at a later call, unless the current one has exactly {@code copysetIds}. */
     public void ensureStream(List<Integer> copysetIds) {
+        if (getCommandStreamId() == null && hasSilentPartner()) {
+            commandOnlyStreamId = createCommandOnlyStreamId();
+        }
         if (isOpening) {
             return;
         }
         if (self.readyCopysetIds.isEmpty()) {
-            if (self.currentEpoch != 0
-                    || (commandOnlyStreamId == null && (copysetIds.isEmpty() || hasSilentPartner()))) {
+            if (self.currentEpoch != 0 || (copysetIds.isEmpty() && commandOnlyStreamId == null)) {
                 supersedeStream();
             }
             return;
@@ -101,14 +103,18 @@ public final class StreamOpener {
     private void supersedeStream() {
         currentStream = null;
         self.currentEpoch = 0;
+        commandOnlyStreamId = createCommandOnlyStreamId();
+    }
+
+    private StreamId createCommandOnlyStreamId() {
         List<KnownStream> ownStreams = listOwnStreams();
-        commandOnlyStreamId = new StreamId(
+        return new StreamId(
                 context.getNodeId(),
                 generateEpoch(
                         ownStreams.isEmpty() ? 0 : ownStreams.getLast().streamId.epoch()));
     }
 
-    /** After a clean restart, the partitions resume without such a partner, although the message log awaits it. */
+    /** Such a partner can keep a stream from opening, although partitions are available. */
     private boolean hasSilentPartner() {
         return context.getMap().listPartners(context.getNodeId()).stream().anyMatch(context.membership()::isSuspected);
     }
