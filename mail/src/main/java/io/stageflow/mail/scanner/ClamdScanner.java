@@ -9,10 +9,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -82,11 +87,18 @@ public final class ClamdScanner implements ExternalScanner {
         ProbeResult result = lastProbe;
         if (result == null || System.nanoTime() - result.timeNanos() > PROBE_INTERVAL.toNanos()) {
             Set<String> missingOptions = new LinkedHashSet<>();
-            for (ClamdProbe probe : ClamdProbe.createProbes()) {
-                String alert = findAlert(Body.wrap(probe.message().getBytes(UTF_8)));
-                if (alert == null || !alert.startsWith(probe.alertPrefix())) {
-                    missingOptions.add(probe.option());
+            // The probes count toward the timeout of the message's scan, so they run concurrently.
+            List<Future<Optional<String>>> probes =
+                    ClamdProbe.createProbes().stream().map(this::startProbe).toList();
+            try {
+                for (Future<Optional<String>> probe : probes) {
+                    probe.get().ifPresent(missingOptions::add);
                 }
+            } catch (ExecutionException failure) {
+                throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new ClosedByInterruptException();
             }
             result = new ProbeResult(List.copyOf(missingOptions), System.nanoTime());
             lastProbe = result;
@@ -98,6 +110,18 @@ public final class ClamdScanner implements ExternalScanner {
             }
         }
         return result.missingOptions();
+    }
+
+    /** Completes with the option of {@code probe} if clamd lacks it. */
+    private Future<Optional<String>> startProbe(ClamdProbe probe) {
+        FutureTask<Optional<String>> task = new FutureTask<>(() -> {
+            String alert = findAlert(Body.wrap(probe.message().getBytes(UTF_8)));
+            return alert != null && alert.startsWith(probe.alertPrefix())
+                    ? Optional.empty()
+                    : Optional.of(probe.option());
+        });
+        Thread.startVirtualThread(task);
+        return task;
     }
 
     /** Returns the name of the virus or heuristic alert, or null if clamd answers OK. */

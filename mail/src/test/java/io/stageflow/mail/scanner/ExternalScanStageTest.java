@@ -96,6 +96,33 @@ class ExternalScanStageTest {
         }
     }
 
+    /** The probes are part of a scan's time, which the runtime limits. */
+    @Test
+    void sendsAllProbesBeforeTheFirstAnswer() throws Exception {
+        try (ServerSocket listener = new ServerSocket(0, 8, address.getAddress())) {
+            listener.setSoTimeout(8000);
+            ExternalScanStage stage = createStage(new ClamdScanner(listener.getLocalSocketAddress()));
+            FutureTask<String> scan = new FutureTask<>(() -> scanText(stage, ENVELOPE, "text"));
+            Thread.startVirtualThread(scan);
+            try (Socket message = listener.accept()) {
+                sendOk(message);
+                try (Socket first = listener.accept();
+                        Socket second = listener.accept();
+                        Socket third = listener.accept()) {
+                    for (Socket probe : List.of(first, second, third)) {
+                        sendOk(probe);
+                    }
+                    assertThat(scan.get()).contains("Unverified (clamd lacks AlertExceedsMax, AlertEncrypted)");
+                }
+            }
+        }
+    }
+
+    private static void sendOk(Socket socket) throws IOException {
+        socket.getOutputStream().write("stream: OK\0".getBytes(UTF_8));
+        socket.shutdownOutput();
+    }
+
     /** The configuration loads only the settings module, so Rspamd makes no network lookup. */
     @Test
     void letsRspamdDecideFromTheEnvelope() throws Exception {

@@ -1,0 +1,14 @@
+# With a slow clamd, a new cluster refused half of its mail (WI7)
+
+**Found by** an independent tester, scanners. With scans of 2 s and 35 messages/s, over half got 421. The previous release refused none.
+
+**Cause.** A scan also runs the probes of clamd's options when they are due. Their number had grown from one to three, in sequence, so the first scans took 8 s.
+`StageRunner` isolates a blocking item after 5 s and does not measure it, so the concurrency stayed at 8.
+
+**Wrong guess.** The [limit on bursts](bug-tiny-node-burst.md) seemed to be the cause, since the build before it refused nothing. That build had the same stall, and queued 115 s of work.
+
+**Fix.** The probes run concurrently.
+
+**Test.** `ExternalScanStageTest.sendsAllProbesBeforeTheFirstAnswer` failed before the fix.
+
+**Cost.** A scan that probes has three connections to clamd at once.
