@@ -48,12 +48,24 @@ class ClosedLoopTest {
 
     @Test
     void acceptsHalfOfPeakDuringAFlood() {
+        assertAcceptsHalfOfPeakDuringAFlood(Mix.LEGITIMATE);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "T27", message = "accepted share of the ordinary mail")
+    void acceptsHalfOfPeakWithItsSpamDuringAFlood() {
+        assertAcceptsHalfOfPeakDuringAFlood(Mix.INBOUND);
+    }
+
+    private static void assertAcceptsHalfOfPeakDuringAFlood(Mix mix) {
         MailCluster cluster = new MailCluster(6);
         double peak = SimulatedSenders.computePeak(cluster, Mix.INBOUND);
-        SimulatedSenders ordinary = new SimulatedSenders(cluster, Mix.LEGITIMATE, peak / 2);
+        SimulatedSenders ordinary = new SimulatedSenders(cluster, mix, peak / 2);
         ordinary.measureAcceptedShare(60);
         new SimulatedSenders(cluster, Mix.INBOUND, 3 * peak).isFlood = true;
-        assertThat(ordinary.measureAcceptedShare(60)).isGreaterThan(0.99);
+        assertThat(ordinary.measureAcceptedShare(60))
+                .as("accepted share of the ordinary mail")
+                .isGreaterThan(0.99);
     }
 
     @Test

@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Both copies of an accepted, undelivered request fail to read for 100 s, and are then intact again. */
+/** Both copies of an accepted, undelivered request fail to read for 120 s, and are then intact again. */
 class TakeoverReadErrorTest {
     private static final String SEGMENT_PATH = "log/00000001.segment";
     private static final int BODY_SIZE_BYTES = 20_000;
@@ -58,7 +58,7 @@ class TakeoverReadErrorTest {
         disks.forEach(disk -> disk.makeSectorUnreadable(SEGMENT_PATH, offset));
         cluster.work = (_, _) -> {};
         cluster.machines.startNodes();
-        cluster.simulation.advanceTime(Duration.ofSeconds(100));
+        cluster.simulation.advanceTime(Duration.ofMinutes(2));
         disks.forEach(SimulatedDisk::endReadErrors);
         cluster.simulation.advanceTime(Duration.ofSeconds(20));
     }
