@@ -20,8 +20,9 @@ It is sent only at format 2, and only while A is suspected, so other restarts ar
 
 An independent tester found that `SELECT` still failed through B (WM1): commands need a stream id, and B opened no stream while its message log awaited A.
 The test had run only queries, and failed once it also ran a command. B now takes an id for commands alone, as a node without slots does.
-A second tester found the same failure on a node with a complete copyset but without a majority of its partners (WH1), so any node with a silent partner and no stream does that
-(`restartedNodeRunsCommandsWithoutAMajorityOfItsPartners`).
+By reading, a second tester found the same failure on a node with a complete copyset but without a majority of its partners. It did not show in 17 real restarts, but did in
+`restartedNodeRunsCommandsWithoutAMajorityOfItsPartners`. Any node with a silent partner and no stream now takes such an id. That node still accepts no mail (WH1):
+only a majority of its partners can ensure that a new stream's epoch exceeds the earlier ones.
 
 **Cost.** Two requests and one fsync during such a stop. Commands for those partitions fail from the signal on, instead of from the exit.
 

@@ -6,10 +6,11 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.core.graph.ServiceCrashException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.simulation.SimulatedProcess;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -102,11 +103,21 @@ class ServiceOutageTest {
 
     @Test
     void oneCrashDuringManySlowCallsDelaysNoRequestBeyondThirtySeconds() {
+        assertPromptDeliveryAfterCrashes(1);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "WI6", message = "time until all requests are applied")
+    void twoCrashesDuringManySlowCallsDelayNoRequestBeyondThirtySeconds() {
+        assertPromptDeliveryAfterCrashes(2);
+    }
+
+    private void assertPromptDeliveryAfterCrashes(int crashCount) {
         long startNanos = getNanoTime();
         long slowCallNanos = Duration.ofSeconds(3).toNanos();
-        Set<Integer> interruptedIds = new HashSet<>();
+        Map<Integer, Integer> callCounts = new HashMap<>();
         cluster.work = (environment, requestId) -> {
-            if (interruptedIds.add(requestId)) {
+            if (callCounts.merge(requestId, 1, Integer::sum) <= crashCount) {
                 throw new ServiceCrashException("the connection was reset");
             }
             SimulatedProcess.blockTask(environment, slowCallNanos);
@@ -114,7 +125,9 @@ class ServiceOutageTest {
         REQUEST_IDS.forEach(requestId -> cluster.sendRequest(cluster.openSession(0), requestId));
         cluster.awaitItemCount(REQUEST_IDS.size());
         assertThat(cluster.appliedItems).containsExactlyInAnyOrderElementsOf(REQUEST_IDS);
-        assertThat(Duration.ofNanos(getNanoTime() - startNanos)).isLessThan(Duration.ofSeconds(30));
+        assertThat(Duration.ofNanos(getNanoTime() - startNanos))
+                .as("time until all requests are applied")
+                .isLessThan(Duration.ofSeconds(30));
     }
 
     @Test
