@@ -8,4 +8,7 @@ they never lost one. The node therefore keeps its disk, and its streams stay ope
 The fixes were kept, because the earlier answer could lose mail, while this one only delays an operator. No repair was tried. One could end the gap if no partner
 has started or found damage since before the segment was written.
 
-**Test.** `LastingIndexGapTest` is the expected failure.
+`cluster start` also waited for those streams, and stopped all nodes after two minutes. That part is fixed: `takeover_unsealed_streams` omits a stream
+whose visible records are delivered and that only a gap keeps open.
+
+**Tests.** `LastingIndexGapTest` has that case and the expected failure.

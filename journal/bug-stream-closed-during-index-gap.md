@@ -12,5 +12,5 @@ The error ended, but the message was never delivered, and `cluster list-lost` wa
 **Test.** `HiddenLastRecordTest`, which fails without the fix.
 
 **Cost.** The superseded streams of that holder stay open until the error ends, erasure deletes the segment or the disk is replaced.
-That can take days. Meanwhile they are scanned about every 8 s, `takeover_unsealed_streams` counts them, and the sweep leaves their unfinished records.
+That can take days. Meanwhile they are scanned about every 8 s, and the sweep leaves their unfinished records.
 No format changes.

@@ -63,6 +63,7 @@ public final class TakeoverCoordinator {
         boolean isWrittenByThisProcess;
         boolean isTriggered;
         boolean isRunning;
+        boolean awaitsOnlyIndexGap;
 
         Watch(StreamId streamId) {
             takeover = new StreamTakeover(context, attempts, streamId);
@@ -91,7 +92,9 @@ public final class TakeoverCoordinator {
         metrics.registerCounter(
                 "takeover_passes", "Takeover passes that found unfinished records", () -> (double) passCount);
         metrics.registerGauge(
-                "takeover_unsealed_streams", "Superseded streams that are not closed", this::countUnsealedStreams);
+                "takeover_unsealed_streams",
+                "Superseded streams that are not closed, unless only a read error keeps them open",
+                this::countUnsealedStreams);
     }
 
     public void start() {
@@ -112,6 +115,8 @@ public final class TakeoverCoordinator {
     public int countUnsealedStreams() {
         return (int) recovery.listOpenStreams().stream()
                 .filter(OpenStream::isSuperseded)
+                .map(stream -> watches.get(stream.streamId()))
+                .filter(watch -> watch == null || !watch.awaitsOnlyIndexGap)
                 .count();
     }
 
@@ -240,6 +245,7 @@ public final class TakeoverCoordinator {
 
     private CompletableFuture<Integer> runPass(Watch watch, StreamRecovery.StreamScan scan) {
         return watch.takeover.runPass(scan).thenApply(unfinishedCount -> {
+            watch.awaitsOnlyIndexGap = watch.isSuperseded && unfinishedCount == 0 && scan.hasIndexGap();
             if (unfinishedCount > 0) {
                 passCount++;
             }
