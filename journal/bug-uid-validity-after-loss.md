@@ -49,8 +49,8 @@ monotonic function of the loss time and the value before all such losses (`secon
 |---|---|
 | WU2: a copy is restored twice, and at both the leader's clock precedes the time in a folder's value (by an hour, except for INBOX and Junk). Both get one value. Release 09183ccf passes | `twoRestoresDifferAlthoughTheClockPrecedesTheFolder` |
 | KB42: a loss under an earlier release has put the values a year ahead. They must not fall, and a rebuilt cluster cannot know them | `uidValidityDoesNotFallInAClusterRebuiltAfterALossOfAnEarlierRelease` |
-
-By reading, a lost value that was over an hour ahead of the clock, as after a lost import of such a value, is not exceeded either. The release's year covered that.
+| WU2: a lost value was over an hour ahead of the clock. The release's year covered that | `newFolderExceedsALostValueThatWasADayAhead` |
+| WZ2, from an independent tester: the loss includes a folder's import, which is then repeated. Nothing tells it from a first import, and refusing the source's value for both was WU5 | `repeatedImportOfALostFolderReusesNoUid` |
 
 A function that increases with the loss time all the way up to a folder's value must end far above that value, which is KB42. So one of the two stays.
 The change is not undone: KB42 followed every confirmed loss and TO2 needed no wrong clock, while these cases need a wrong clock besides the loss.

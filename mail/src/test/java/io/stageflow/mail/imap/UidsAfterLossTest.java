@@ -226,6 +226,37 @@ class UidsAfterLossTest {
                 .isGreaterThanOrEqualTo(earlierValidity);
     }
 
+    @Test
+    @ExpectedFailure(issue = "WU2", message = "UIDVALIDITY of the recreated folder")
+    void newFolderExceedsALostValueThatWasADayAhead() throws IOException {
+        long nowSeconds = Instant.now().getEpochSecond();
+        createFolder(lostState, 3, nowSeconds + 86_400);
+        newState.runtime.getKeyedClient().recordLoss(nowSeconds);
+        createFolder(newState, 3, 0);
+
+        assertThat(readUidValidity(newState.selectInbox(), "Work"))
+                .as("UIDVALIDITY of the recreated folder")
+                .isGreaterThan(readUidValidity(lostState.selectInbox(), "Work"));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "WZ2", message = "UIDs of another message")
+    void repeatedImportOfALostFolderReusesNoUid() throws IOException {
+        newState.runtime.getKeyedClient().recordLoss(Instant.now().getEpochSecond());
+        lostState.deliverMessage("\nlost");
+        newState.deliverMessage("\nnew");
+        createFolder(lostState, 3, 1_700_000_001);
+        createFolder(newState, 3, 1_700_000_001);
+        lostState.selectInbox().runCommand("COPY 1 Work");
+        newState.selectInbox().runCommand("COPY 1 Work");
+        String command = "STATUS Work (UIDVALIDITY UIDNEXT MESSAGES)";
+
+        assertThat(newState.selectInbox().runCommand(command))
+                .contains("MESSAGES 1")
+                .as("UIDs of another message")
+                .isNotEqualTo(lostState.selectInbox().runCommand(command));
+    }
+
     /** An INBOX that no client has selected has no stored state. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
