@@ -1,5 +1,5 @@
 # source: cluster/src/main/java/io/stageflow/cluster/log/append/PairAppender.java
 # faults: KILL
-# seed: 84
+# seed: 0
 s/first\.thenAcceptBoth\(second,/first.thenAcceptBoth(first,/
 s/one\.getIncarnation\(\) != other\.getPeerIncarnation\(\)|other\.getIncarnation\(\) != one\.getPeerIncarnation\(\)/false/

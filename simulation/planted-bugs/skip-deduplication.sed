@@ -1,4 +1,4 @@
 # source: cluster/src/main/java/io/stageflow/cluster/partition/KeyedStateMachine.java
 # faults: FRAME_DUPLICATION
-# seed: 30
+# seed: 4
 s/applied\.contains\(record\.getSequence\(\)\)/false/

@@ -1,4 +1,4 @@
 # source: cluster/src/main/java/io/stageflow/cluster/log/store/SegmentFiles.java
 # faults: KILL
-# seed: 63
+# seed: 13
 /file\.sync\(\);/d

@@ -1,4 +1,4 @@
 # source: cluster/src/main/java/io/stageflow/cluster/raft/wal/WalSegments.java
 # faults: CLUSTER_POWER_LOSS
-# seed: 76
+# seed: 13
 /\.sync\(\);/d
