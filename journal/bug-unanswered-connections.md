@@ -25,3 +25,14 @@ then about 1 s at most in both builds, in 13 and 15 samples.
 without pauses is in the link above: 39% stayed unanswered, and mail waited for 74 s, because refusing alone needed 40 of the node's 50 ms per second.
 
 **Cost.** Refusals can take the accept thread's fair share of a starved node from its replicas, its IMAP sessions and the mail that it has accepted.
+
+`bench bad-day` with five half-core nodes and a phase of 90 s ran alternately on 09183ccf and c2663f72, which also has other changes:
+
+| | 09183ccf | c2663f72 |
+|---|---|---|
+| Unanswered on the slow node | 83%, 86%, 82% | 61%, 68%, 63% |
+| Goodput, messages/s | 1,594; 1,836; 1,600 | 1,779; 1,688; 1,864 |
+| Worst minute, share of peak | 71%, 80%, 75% | 78%, **65.4%**, 84% |
+| Delivery p99, s | 2.4, 2.7, 2.4 | 3.4, 3.0, 3.1 |
+
+The second run of c2663f72 failed the required 65.6% (KB7). Its host was the most contended, but the cause is unknown.
