@@ -50,8 +50,9 @@ final class ProductionCluster implements AutoCloseable {
     private final Map<String, Integer> ports = new HashMap<>();
     private final Map<Integer, Process> processes = new TreeMap<>();
     // Below the ephemeral range, where an outgoing connection could take a port before its node binds it.
+    // Fork numbers are shared by all modules of a parallel build, so they can exceed forkCount.
     private int nextPort =
-            20_000 + 3_000 * Integer.getInteger("stageflow.forkNumber", 0) + new SplittableRandom().nextInt(2_900);
+            20_000 + 500 * (Integer.getInteger("stageflow.forkNumber", 0) % 24) + new SplittableRandom().nextInt(400);
 
     ProductionCluster(Path directory) throws IOException {
         this(directory, SYNTHETIC_USERS);
