@@ -20,3 +20,6 @@ release shows a `PendingCopy` without making it permanent. It ignores every othe
 a cluster that is created with mixed releases, or the loss of a partition's state on all members during the upgrade. Below this build's format version, a group
 without entries now waits for the versions of all nodes that are not lost (`ClusterVersions`), and starts with the oldest.
 `StageVersionTest.startsAPartitionWithTheVersionOfAnOldNodeOutsideItsCopyset` shows it.
+
+That change also let the absent node of `switchesNoPartitionWhileANodeMayRunThePreviousRelease` run for 500 ms, since no partition starts without its version.
+The test now runs with both inputs, and passes with both. Only the newer one has partitions that could switch.

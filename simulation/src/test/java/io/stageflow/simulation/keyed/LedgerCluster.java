@@ -38,14 +38,14 @@ final class LedgerCluster {
     }
 
     LedgerCluster(LedgerStage... stages) {
-        this(SimulatedCluster.createMap(3), stages);
+        this(SimulatedCluster.createMap(3), false, stages);
     }
 
     /**
-     * Starts one node for each of {@code stages}. Further nodes of {@code map} run version 1, and stop before the
-     * format version can rise.
+     * Starts one node for each of {@code stages}. Further nodes of {@code map} stay down, or with
+     * {@code startsAllNodes} run version 1 and stop before the format version can rise.
      */
-    LedgerCluster(ClusterMap map, LedgerStage... stages) {
+    LedgerCluster(ClusterMap map, boolean startsAllNodes, LedgerStage... stages) {
         partitionId = map.findPartitionId(KEY);
         machines = new SimulatedCluster<>(1, map.nodes().size(), environment -> {
             ClusterNode<Integer> node = new ClusterNode<>(environment, map, createGraph());
@@ -54,7 +54,7 @@ final class LedgerCluster {
         });
         simulation = machines.getSimulation();
         machines.listMachines().forEach(machine -> machine.setHaltHandler(haltCauses::add));
-        for (int nodeId = 0; nodeId < map.nodes().size(); nodeId++) {
+        for (int nodeId = 0; nodeId < (startsAllNodes ? map.nodes().size() : stages.length); nodeId++) {
             installedStage = nodeId < stages.length ? stages[nodeId] : new LedgerStage();
             machines.getMachine(nodeId).start();
             if (nodeId >= stages.length) {

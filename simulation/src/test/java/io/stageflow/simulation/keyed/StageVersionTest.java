@@ -7,6 +7,8 @@ import io.stageflow.core.graph.KeyedView;
 import io.stageflow.simulation.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StageVersionTest {
     private final LedgerCluster cluster = new LedgerCluster();
@@ -35,10 +37,12 @@ class StageVersionTest {
                 .allMatch(node -> node.listProblems().isEmpty());
     }
 
-    @Test
-    void switchesNoPartitionWhileANodeMayRunThePreviousRelease() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void switchesNoPartitionWhileANodeMayRunThePreviousRelease(boolean startsAllNodes) {
         LedgerCluster mixedCluster = new LedgerCluster(
                 SimulatedCluster.createMap(4).withFormatVersion(FormatVersions.PARTITION_SPLITS),
+                startsAllNodes,
                 new LedgerStage(),
                 new LedgerStage(),
                 new LedgerStage());
@@ -60,6 +64,7 @@ class StageVersionTest {
     void startsAPartitionWithTheVersionOfAnOldNodeOutsideItsCopyset() {
         LedgerCluster mixedCluster = new LedgerCluster(
                 SimulatedCluster.createMap(4).withFormatVersion(FormatVersions.PARTITION_SPLITS),
+                true,
                 new LedgerStage.WithFee(),
                 new LedgerStage.WithFee(),
                 new LedgerStage.WithFee());
