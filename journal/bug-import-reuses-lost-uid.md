@@ -21,3 +21,20 @@ directories. The import then gives that UID to another message, under the same U
 
 **Cost.** Stage version 3. If a run after a replay brings messages that the source got after the previous run, clients download that folder again.
 A folder that does not keep its source's UIDVALIDITY does not keep the UIDs either, in a partition that has replayed.
+
+## Batches without a reservation (PT1)
+
+**Found by** a review of changed tests. The fix had added a reservation to the input of its test. The original input still failed: two messages had
+UIDVALIDITY 77 and UID 2.
+
+**Cause.** Stage version 3 kept the old rule for batches without a reservation. Release 09183ccf writes those to the message log, and a replay after
+the upgrade can apply them.
+
+**Fix.** Such a batch counts as one that has reserved nothing, so its new messages follow a replay's gap, under a new UIDVALIDITY. Stage version 2 keeps its results (I14).
+
+**Tests.** `UidsAfterLossTest.importWithoutAReservationDoesNotReuseTheUidOfALostCopy`. The case was not run on real processes.
+Two tests in `UidValidityTest` required the opposite of the same input: `importKeepsItsUidsAcrossAReplay` and
+`replayRestoresUploadsWhoseFolderOrPreviousMessageIsLost`. Their inputs and assertions now run at version 2, and with a reservation at version 3, where
+the COPY follows the gaps of both replays.
+
+**Cost.** If a replay after the upgrade is the first to apply a batch of the previous release, clients download that folder again.

@@ -43,6 +43,15 @@ second. Folders with a recorded lead never add it (`lossAfterOneWithASlowClockRa
 monotonic function of the loss time and the value before all such losses (`secondLossRaisesAnUnwrittenFolderOfAnEarlierRelease`,
 `restoreOfAFolderOfAnEarlierReleaseExceedsTwoLostLosses`). It adds the minutes since 2027, not since 1970, so a recent value gets at most six days per year ahead.
 
+## The original test of KB42
+
+A review of changed tests found that the fix had replaced this test's input: the INBOX had no stored state, and the loss was dated one second earlier.
+
+- The original loss has a generation but no time, as below cluster format 2. It still fails by 347 days, and is an expected failure again
+  (`uidValidityDoesNotFallInAClusterRebuiltAfterALossWithoutATime`).
+- A loss with a time, and a rebuild within the same second T, fails by 1. No fix exists: both clusters assign T, and the loss must raise the first one's value.
+  `uidValidityDoesNotFallInAClusterRebuiltOneSecondAfterALoss` has the stored INBOX and fixes the times at T and T + 1, so a slow run adds no margin.
+
 ## Open
 
 | Case | Expected failure in `UidsAfterLossTest` |

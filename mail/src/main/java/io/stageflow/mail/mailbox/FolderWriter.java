@@ -219,7 +219,7 @@ final class FolderWriter extends FolderReader {
         batch.getMessagesList()
                 .forEach(append -> defineKeywords(append.getFlags().getKeywordsList()));
         selectImportedUidValidity(batch);
-        if (hasImportRecords && batch.getReservedSourceUid() != 0) {
+        if (hasImportRecords && (batch.getReservedSourceUid() != 0 || batch.getMessagesCount() > 0)) {
             reserveSourceUids(batch, startReplayCount);
         } else if (folder.getLastUid() == 0) {
             folder.setReplayCount(state.getReplayCount());

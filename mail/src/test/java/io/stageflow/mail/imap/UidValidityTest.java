@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UidValidityTest {
@@ -97,25 +98,30 @@ class UidValidityTest {
         assertThat(fixture.selectInbox().runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH 1 2\n");
     }
 
-    @Test
-    void importKeepsItsUidsAcrossAReplay() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"2, 0, 1048583", "3, 6, 2097159"})
+    void importKeepsItsUidsAcrossAReplay(int stageVersion, long reservedUid, long expectedCopyUid) throws IOException {
+        fixture.runtime.getKeyedClient().setStageVersion(stageVersion);
         fixture.runtime.getKeyedClient().setReplayCount(1);
-        importMessage(2, 0);
+        uploadMessage(createImport(2, 0, reservedUid));
         fixture.runtime.getKeyedClient().setReplayCount(2);
-        importMessage(5, 2);
-        importMessage(6, 5);
+        uploadMessage(createImport(5, 2, reservedUid));
+        uploadMessage(createImport(6, 5, reservedUid));
         client.runCommand("COPY 1 Imported");
 
         assertThat(readUidValidity("Imported")).isEqualTo(77);
         client.runCommand("SELECT Imported");
-        assertThat(client.runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH 2 5 6 1048583\n");
+        assertThat(client.runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH 2 5 6 " + expectedCopyUid + "\n");
     }
 
-    @Test
-    void replayRestoresUploadsWhoseFolderOrPreviousMessageIsLost() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"2, 0", "3, 5"})
+    void replayRestoresUploadsWhoseFolderOrPreviousMessageIsLost(int stageVersion, long reservedUid)
+            throws IOException {
+        fixture.runtime.getKeyedClient().setStageVersion(stageVersion);
         fixture.runtime.getKeyedClient().setReplayCount(1);
         for (long uid : new long[] {2, 5}) {
-            importMessage(uid, uid - 1);
+            uploadMessage(createImport(uid, uid - 1, reservedUid));
         }
         uploadMessage(MailboxCommand.newBuilder()
                 .setFolderId(3)
@@ -201,16 +207,17 @@ class UidValidityTest {
         assertThat(client.readUntil("* BYE")).contains("UIDVALIDITY");
     }
 
-    private void importMessage(long uid, long previousUid) {
+    private static MailboxCommand.Builder createImport(long uid, long previousUid, long reservedUid) {
         MailboxCommand.Builder command =
                 MailboxCommand.newBuilder().setFolderId(4).setFolderName("Imported");
         command.getImportMessagesBuilder()
                 .setSourceUidValidity(77)
                 .setPreviousSourceUid(previousUid)
+                .setReservedSourceUid(reservedUid)
                 .addMessagesBuilder()
                 .getMessageBuilder()
                 .setUid(uid);
-        uploadMessage(command);
+        return command;
     }
 
     private void uploadMessage(MailboxCommand.Builder command) {

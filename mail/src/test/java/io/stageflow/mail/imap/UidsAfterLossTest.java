@@ -38,16 +38,26 @@ class UidsAfterLossTest {
 
     @Test
     void importDoesNotReuseTheUidOfALostCopy() throws IOException {
+        assertImportReusesNoUid(2);
+    }
+
+    /** An earlier release sends no reservation. */
+    @Test
+    void importWithoutAReservationDoesNotReuseTheUidOfALostCopy() throws IOException {
+        assertImportReusesNoUid(0);
+    }
+
+    private void assertImportReusesNoUid(long reservedUid) throws IOException {
         for (ImapFixture fixture : List.of(lostState, newState)) {
             fixture.deliverMessage("\ncontent");
             fixture.runtime.getKeyedClient().setReplayCount(1);
-            importMessage(fixture, 1);
+            importMessage(fixture, 1, reservedUid);
         }
         lostState.selectInbox().runCommand("COPY 1 Imported");
         String lostCopyId = readSecondMessageId(lostState);
 
         newState.runtime.getKeyedClient().setReplayCount(2);
-        importMessage(newState, 2);
+        importMessage(newState, 2, reservedUid);
         assertThat(readSecondMessageId(newState))
                 .as("UIDVALIDITY and UID of the message imported after the replay")
                 .isNotEqualTo(lostCopyId);
@@ -62,6 +72,48 @@ class UidsAfterLossTest {
         assertThat(readUidValidity(newState.selectInbox(), "INBOX"))
                 .as("UIDVALIDITY of a cluster that is rebuilt after a double loss")
                 .isGreaterThanOrEqualTo(earlierValidity);
+    }
+
+    /** Below format version 2, a loss records only its generation, which is its time in minutes. */
+    @Test
+    @ExpectedFailure(issue = "KB42", message = "UIDVALIDITY of a cluster that is rebuilt after a double loss")
+    void uidValidityDoesNotFallInAClusterRebuiltAfterALossWithoutATime() throws IOException {
+        lostState.selectInbox();
+        lostState
+                .runtime
+                .getKeyedClient()
+                .setLossGeneration(TimeUnit.SECONDS.toMinutes(Instant.now().getEpochSecond()));
+        long earlierValidity = readUidValidity(lostState.selectInbox(), "INBOX");
+
+        assertThat(readUidValidity(newState.selectInbox(), "INBOX"))
+                .as("UIDVALIDITY of a cluster that is rebuilt after a double loss")
+                .isGreaterThanOrEqualTo(earlierValidity);
+    }
+
+    @Test
+    void uidValidityDoesNotFallInAClusterRebuiltOneSecondAfterALoss() throws IOException {
+        long lossEpochSeconds = Instant.now().getEpochSecond();
+        assignInboxUidValidity(lostState, lossEpochSeconds);
+        long initialValidity = readUidValidity(lostState.selectInbox(), "INBOX");
+        lostState.runtime.getKeyedClient().recordLoss(lossEpochSeconds);
+        assignInboxUidValidity(newState, lossEpochSeconds + 1);
+
+        assertThat(readUidValidity(lostState.selectInbox(), "INBOX"))
+                .isGreaterThan(initialValidity)
+                .isLessThanOrEqualTo(readUidValidity(newState.selectInbox(), "INBOX"));
+    }
+
+    /** Sends the command of a first SELECT, with the time {@code epochSeconds}. */
+    private static void assignInboxUidValidity(ImapFixture fixture, long epochSeconds) {
+        MailboxCommand command = MailboxCommand.newBuilder()
+                .setFolderId(1)
+                .setClaimRecentUpToUid(0)
+                .setEpochSeconds(epochSeconds)
+                .build();
+        fixture.runtime
+                .getKeyedClient()
+                .executeCommand(ImapFixture.USER, command.toByteArray())
+                .join();
     }
 
     /** Both fixtures are restores of one copy, whose folder may be ahead of the clock. */
@@ -297,13 +349,13 @@ class UidsAfterLossTest {
         return uidValidity + " " + client.runCommand("FETCH 2 UID");
     }
 
-    private static void importMessage(ImapFixture fixture, long uid) {
+    private static void importMessage(ImapFixture fixture, long uid, long reservedUid) {
         MailboxCommand.Builder command =
                 MailboxCommand.newBuilder().setFolderId(4).setFolderName("Imported");
         command.getImportMessagesBuilder()
                 .setSourceUidValidity(77)
                 .setPreviousSourceUid(uid - 1)
-                .setReservedSourceUid(2)
+                .setReservedSourceUid(reservedUid)
                 .addMessagesBuilder()
                 .getMessageBuilder()
                 .setUid(uid);
