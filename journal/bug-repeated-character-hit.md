@@ -1,10 +1,14 @@
-# A phrase matches across punctuation between equal characters (WI5, open)
+# A phrase matched across punctuation between equal characters (WI5)
 
-**Found by** an independent tester, mail protocols. `BODY 東京都` finds `東京、京都`, before and after indexing.
+**Found by** an independent tester, mail protocols. `BODY 東京都` found `東京、京都`, before and after indexing.
 
-**Cause** (from reading). A phrase is a sequence of character pairs, and `PhraseMatcher.addPairTail` keeps a partial match across the end of a run.
-So the pairs 東京 and 京都 need not overlap.
+**Cause.** A phrase is a sequence of character pairs, and `PhraseMatcher.addPairTail` kept a partial match across the end of a run.
+So the pairs 東京 and 京都 did not have to overlap. `completeSplitPairs` made the same mistake after a run of one character.
 
-**Fix.** None was tried, for lack of time. The scanner and the index query must both reject the end of a run between overlapping pairs.
+**Fix.** A compiled phrase records which words overlap their predecessor, and the end of a run discards the partial matches that await such a word.
+The index only supplies candidates for a phrase of several words, and the scanner decides. So its terms and `ANALYZER_VERSION` are unchanged.
 
-**Test.** `IndexedMailSearchTest.matchesNoPhraseAcrossPunctuationBetweenEqualCharacters`, an expected failure.
+**Tests.** `IndexedMailSearchTest.matchesNoPhraseAcrossPunctuationBetweenEqualCharacters` and `unspacedPhrasesAgreeWithARegularExpression`
+failed before the fix. The second compares seeded random searches, with and without an index, with a regular expression.
+
+**Cost.** None is known.

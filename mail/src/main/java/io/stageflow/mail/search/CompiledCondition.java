@@ -4,6 +4,7 @@ import io.stageflow.mail.proto.IndexCondition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +21,7 @@ sealed interface CompiledCondition {
      *
      * @param words consecutive words, of which the last is a prefix
      * @param spacedPairs by their index in {@code words}
+     * @param overlappingIndexes the indexes of the words whose first character is the last one of the preceding word
      * @param literal a result of {@link CompiledCondition#foldLiteral} that must occur too, which only a scan can
      *     decide
      * @param alternatives conditions of which each suffices for a match
@@ -27,6 +29,7 @@ sealed interface CompiledCondition {
     record Phrase(
             List<byte[]> words,
             Map<Integer, SpacedPair> spacedPairs,
+            BitSet overlappingIndexes,
             String literal,
             boolean includesHeaders,
             List<FieldValue> alternatives)
@@ -94,6 +97,7 @@ sealed interface CompiledCondition {
     static CompiledCondition compilePhrase(String text, boolean includesHeaders) {
         List<byte[]> words = new ArrayList<>();
         Map<Integer, SpacedPair> spacedPairs = new HashMap<>();
+        BitSet overlappingIndexes = new BitSet();
         WordTokenizer tokenizer = new WordTokenizer() {
             @Override
             void onWord(byte[] word, int offset, int length) {
@@ -106,12 +110,19 @@ sealed interface CompiledCondition {
                         words.size(),
                         new SpacedPair(
                                 Arrays.copyOf(word, secondOffset), Arrays.copyOfRange(word, secondOffset, length)));
+                onPair(word, length);
+            }
+
+            @Override
+            void onPair(byte[] word, int length) {
                 onWord(word, 0, length);
+                overlappingIndexes.set(words.size());
             }
 
             @Override
             void onPairTail(byte[] word, int offset, int length) {
-                // The pair implies its tail.
+                // The pair implies its tail, so that is no word.
+                overlappingIndexes.clear(words.size());
             }
         };
         tokenizer.addText(text.toCharArray(), 0, text.length());
@@ -126,6 +137,7 @@ sealed interface CompiledCondition {
         return new Phrase(
                 words,
                 spacedPairs,
+                overlappingIndexes,
                 literal,
                 includesHeaders,
                 includesHeaders ? List.of(compileSubstring(IndexSchema.SUBSTRING_COLUMN, text)) : List.of());

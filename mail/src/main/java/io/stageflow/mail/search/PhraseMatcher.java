@@ -81,10 +81,13 @@ final class PhraseMatcher {
         }
     }
 
-    /** A compiled phrase has no tails, so only its own single characters can match one. */
+    /**
+     * A compiled phrase has no tails, so only its own single characters can match one. No later word overlaps a tail.
+     */
     void addPairTail(byte[] word, int offset, int length) {
         BitSet lengthsBefore = (BitSet) matchedLengths.clone();
         addWord(word, offset, length, false);
+        lengthsBefore.andNot(phrase.overlappingIndexes());
         matchedLengths.or(lengthsBefore);
     }
 
@@ -126,6 +129,7 @@ final class PhraseMatcher {
             }
         });
         splitPairIndexes.clear();
+        lengths.andNot(phrase.overlappingIndexes());
         return lengths;
     }
 

@@ -53,6 +53,11 @@ abstract class WordTokenizer {
         }
     }
 
+    /** Receives a pair of adjacent characters. */
+    void onPair(byte[] word, int length) {
+        onWord(word, 0, length);
+    }
+
     /** Receives a pair whose characters have white space between them. */
     void onSpacedPair(byte[] word, int length, int secondOffset) {
         onWord(word, 0, length);
@@ -187,7 +192,7 @@ abstract class WordTokenizer {
         if (hasInnerSpace) {
             onSpacedPair(word, wordLength, secondOffset);
         } else {
-            onWord(word, 0, wordLength);
+            onPair(word, wordLength);
         }
         wordLength -= secondOffset;
         System.arraycopy(word, secondOffset, word, 0, wordLength);

@@ -9,7 +9,6 @@ import io.stageflow.mail.search.TextCondition.BodyText;
 import io.stageflow.mail.search.TextCondition.HeaderText;
 import io.stageflow.mail.search.TextCondition.MessageText;
 import io.stageflow.mail.search.TextCondition.SentDate;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import java.text.Normalizer;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
@@ -161,10 +161,39 @@ class IndexedMailSearchTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "WI5", message = "scanned: ")
     void matchesNoPhraseAcrossPunctuationBetweenEqualCharacters() throws IOException {
         fixture.addMessages("\n東京都", "\n東京、京都");
         fixture.assertMatches(new BodyText("東京都"), 1);
+    }
+
+    @Test
+    void unspacedPhrasesAgreeWithARegularExpression() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        List<String> bodies = IntStream.range(0, 60)
+                .mapToObj(_ -> createUnspacedText(random, 10, List.of("", "", " ", "、", "。 ")))
+                .toList();
+        bodies.forEach(body -> fixture.addMessages("\n" + body));
+        for (int queryIndex = 0; queryIndex < 150; queryIndex++) {
+            String text = createUnspacedText(random, random.nextInt(1, 6), List.of("", " "));
+            // A body can have spaces anywhere, and punctuation only where the query has a space.
+            Pattern pattern =
+                    Pattern.compile(text.strip().replaceAll(" +", "[ 、。]*").replaceAll("(?<=[東京])(?=[東京])", " *"));
+            fixture.assertMatches(
+                    new BodyText(text),
+                    IntStream.rangeClosed(1, bodies.size())
+                            .filter(sequence ->
+                                    pattern.matcher(bodies.get(sequence - 1)).find())
+                            .asLongStream()
+                            .toArray());
+        }
+    }
+
+    private static String createUnspacedText(SplittableRandom random, int tokenCount, List<String> separators) {
+        List<String> tokens = List.of("東", "東", "京", "京", " x ");
+        return IntStream.range(0, tokenCount)
+                .mapToObj(_ ->
+                        tokens.get(random.nextInt(tokens.size())) + separators.get(random.nextInt(separators.size())))
+                .collect(Collectors.joining());
     }
 
     @Test
