@@ -110,7 +110,68 @@ class ClosedLoopTest {
         }
     }
 
+    @Test
+    void acceptsLegitimateMailDuringAStormOnEqualMachines() {
+        assertAcceptsLegitimateMailDuringAStorm(1);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB33", message = "accepted share in the storm")
+    void acceptsLegitimateMailDuringAStormWithAHalfSpeedMachine() {
+        assertAcceptsLegitimateMailDuringAStorm(0.5);
+    }
+
+    /** The rates follow the sum of the machines' speeds. */
+    private static void assertAcceptsLegitimateMailDuringAStorm(double firstMachineSpeed) {
+        MailCluster cluster = MailCluster.createWithIndexOnWorkers(2);
+        cluster.machines.getMachine(0).setCpuSlowdown(1 / firstMachineSpeed);
+        double meanSpeed = (MailCluster.MACHINE_COUNT - 1 + firstMachineSpeed) / MailCluster.MACHINE_COUNT;
+        double peak = meanSpeed * SimulatedSenders.computePeak(cluster, Mix.INBOUND);
+        SimulatedSenders legitimate = new SimulatedSenders(cluster, Mix.LEGITIMATE, peak / 2);
+        assertThat(legitimate.measureAcceptedShare(20)).isEqualTo(1);
+        var _ = new SimulatedSenders(cluster, Mix.SPAM, 9.5 * peak);
+        assertThat(legitimate.measureAcceptedShare(10))
+                .as("accepted share in the storm")
+                .isGreaterThan(0.99);
+    }
+
+    /** The control of the next two tests. */
+    @Test
+    void holdsGoodputInASurgeWithTheIndexOnTheWorkers() {
+        assertHoldsGoodputInASurge(MailCluster.createWithIndexOnWorkers(6));
+    }
+
     /** A backlog at its cap allows no further deferral. Filling it would take 15 minutes. */
+    @Test
+    @ExpectedFailure(issue = "KB8", message = "goodput in the surge")
+    void holdsGoodputInASurgeWhileTheWorkersIndexAllMail() {
+        assertHoldsGoodputInASurge(MailCluster.createWithIndexOnWorkers(6, Mechanism.DEFERRAL));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB23", message = "goodput in the surge")
+    void holdsGoodputInASurgeWith200MillisecondsOfDelayOnEveryLink() {
+        MailCluster cluster = MailCluster.createWithIndexOnWorkers(6);
+        // A frame has the delays of its sender and of its receiver.
+        cluster.machines
+                .listMachines()
+                .forEach(machine ->
+                        cluster.machines.getNetwork().setNodeDelay(machine.getNodeId(), Duration.ofMillis(100)));
+        assertHoldsGoodputInASurge(cluster);
+    }
+
+    private static void assertHoldsGoodputInASurge(MailCluster cluster) {
+        double peak = SimulatedSenders.computePeak(cluster, Mix.INBOUND);
+        SimulatedSenders senders = new SimulatedSenders(cluster, Mix.INBOUND, peak / 2);
+        senders.measureAcceptedShare(15);
+        senders.setRate(10 * peak);
+        senders.measureAcceptedShare(10);
+        assertThat(cluster.measureRate(DELIVERED, 20) / peak)
+                .as("goodput in the surge")
+                .isGreaterThan(0.8);
+    }
+
+    /** The index has threads of its own here, so this checks only that its backlog does not limit admission. */
     @Test
     void holdsGoodputInASurgeWithoutDeferral() {
         MailCluster cluster = new MailCluster(6, Mechanism.DEFERRAL);

@@ -6,7 +6,9 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.DeferredStage;
 import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
@@ -15,6 +17,7 @@ import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedProcess;
 import io.stageflow.simulation.Simulation;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -40,10 +43,21 @@ final class MailCluster {
     /** Multiplies all CPU costs. Slower nodes shorten a test, but their few connections vary more. */
     final int costFactor;
 
+    /** The index stage is blocking, so it has threads of its own and takes no CPU time from other work. */
     MailCluster(int costFactor, Mechanism... disabledMechanisms) {
+        this(costFactor, true, disabledMechanisms);
+    }
+
+    /** The index stage runs on the shared workers and competes for the core, as in production. */
+    static MailCluster createWithIndexOnWorkers(int costFactor, Mechanism... disabledMechanisms) {
+        return new MailCluster(costFactor, false, disabledMechanisms);
+    }
+
+    private MailCluster(int costFactor, boolean isIndexBlocking, Mechanism[] disabledMechanisms) {
         this.costFactor = costFactor;
         ClusterMap map = SimulatedCluster.createMap(MACHINE_COUNT);
-        machines = new SimulatedCluster<>(1, MACHINE_COUNT, environment -> startNode(environment, map));
+        machines =
+                new SimulatedCluster<>(1, MACHINE_COUNT, environment -> startNode(environment, map, isIndexBlocking));
         simulation = machines.getSimulation();
         machines.listMachines().forEach(machine -> {
             machine.setSharesCores(true);
@@ -60,8 +74,8 @@ final class MailCluster {
         return (machines.sumMetric(metricName) - startValue) / seconds;
     }
 
-    private static Node startNode(NodeEnvironment environment, ClusterMap map) {
-        ClusterNode<Integer> node = new ClusterNode<>(environment, map, createGraph(environment));
+    private static Node startNode(NodeEnvironment environment, ClusterMap map, boolean isIndexBlocking) {
+        ClusterNode<Integer> node = new ClusterNode<>(environment, map, createGraph(environment, isIndexBlocking));
         node.start();
         SenderRegistry registry = new SenderRegistry(
                 List.of(), () -> Instant.ofEpochMilli(environment.getEventLoop().getEpochMillis()));
@@ -73,7 +87,7 @@ final class MailCluster {
                 new SenderAdmission(registry, node.getSource(), 4096, environment.getEventLoop()::getNanoTime));
     }
 
-    private static Graph<Integer> createGraph(NodeEnvironment environment) {
+    private static Graph<Integer> createGraph(NodeEnvironment environment, boolean isIndexBlocking) {
         StatelessStage<Integer, Integer> scoreStage = new StatelessStage<>() {
             @Override
             public Integer processItem(Integer costMicros, Body body) {
@@ -99,10 +113,18 @@ final class MailCluster {
                         return query;
                     }
                 })
-                .addDeferredStage("index", (output, _) -> {
-                    SimulatedProcess.consumeCpu(environment, (long)
-                            (1e3 * INDEX_SHARE * SimulatedCluster.INTEGER_CODEC.decode(output.value())));
-                    return new byte[0];
+                .addDeferredStage("index", new DeferredStage() {
+                    @Override
+                    public byte[] processOutput(KeyedOutput output, Body body) throws IOException {
+                        SimulatedProcess.consumeCpu(environment, (long)
+                                (1e3 * INDEX_SHARE * SimulatedCluster.INTEGER_CODEC.decode(output.value())));
+                        return new byte[0];
+                    }
+
+                    @Override
+                    public boolean isBlocking() {
+                        return isIndexBlocking;
+                    }
                 });
     }
 }
