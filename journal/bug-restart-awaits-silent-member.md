@@ -47,3 +47,22 @@ silent, to join no majority without C. That trades this outage for another: if a
 **New bodies.** B's message log still awaits A, so three nodes accept no mail meanwhile, and B has no stream for IMAP changes. The same kind of proof would have to cover fences, the index and every unfinished record. It was not built.
 
 **A partner that cannot write** sends heartbeats, so it is not suspected, and B waits for it as before.
+
+## No new mail after the restart (WH1, open)
+
+It is no regression. On real processes, 09183ccf and 617a72ce behaved alike after a SIGTERM and a start, in one run of each case:
+
+| Nodes down | Result until one of them returned | Expected failure in `RestartWithoutPartnerTest` |
+|---|---|---|
+| One of three | Both running nodes answered 421 | `twoMembersStoreRequestsAfterACleanRestartWithoutTheThird` |
+| Two of five, outside one copyset of the restarted node | That node answered 421, and another member accepted mail | `nodeWithACompleteCopysetAcceptsRequestsAfterARestartWithoutHalfOfItsPartners` |
+
+Two attempts were undone. The tests that refuted them stay in that class.
+
+| Attempt | Gain | Refutation |
+|---|---|---|
+| Open a stream with half of the partners | The second case passed | A wiped writer with an old clock used the other half, and acknowledged a request under a lower epoch (`wipedWriterWithAnOldClockOpensNoLowerEpochWithTheOtherHalfOfItsPartners`). No request was lost there, but stream floors assume that a writer knows all its earlier streams |
+| Also catch up without one suspected member | Both passed | An acknowledged request was never applied, with one lost disk (`wipedWriterAndOneMemberDoNotCloseAStreamWithoutItsOnlyCopy`) |
+
+Rejected on paper: accepting only the half that has the lowest node id. Once that node is declared lost, a majority of the rest need not intersect that half.
+Untried: a final report of the message log, as for Raft. It is a new protocol, and would cover only clean stops.
