@@ -38,9 +38,23 @@ Slowing the writers would let one slow follower cost more than its share.
 ## At 6 GB
 
 Three nodes on one overloaded 8-core machine, 5.9 GB of deliveries with random subjects of 880 bytes, and one node without `state/` and `raft/`. One run each, without mail load.
-The fixed build did not have the growing range yet, which acts only under writes. Heavy writes were tested only in the simulation.
+The fixed build did not have the growing range yet, which acts only under writes.
 
 | | Result | Failed copies | Logged stalls |
 |---|---|---|---|
 | 09183ccf | No partition copied after 300 s | 383 | 26 |
 | With the fix | All copied after 311 s | 0 | 1 |
+
+## Under writes
+
+KB3 was not repeated at its 100,000 deliveries/s. Larger records gave the same failure at a lower rate: 128 connections sent random subjects of 880 bytes, each to 100
+mailboxes of one partition. Three nodes shared three cores of an overloaded machine. After 110 s, one started without `state/` and `raft/`.
+An `erasure_period` of 3 minutes shortened the Raft log; with the default, a first run needed no copy. One run each:
+
+| | Source's `state/` at that start, MiB | Deliveries/s during the copy | Failed copies | Result |
+|---|---|---|---|---|
+| 09183ccf | 1,117 | 900 to 6,200 | 130 | 92 MiB sent in 150 s. Not caught up 60 s after the load |
+| 617a72ce | 817 | 600 to 12,600 | 0 | 1,932 MiB sent under load. Caught up after 160 s |
+
+The fixed build missed the script's timeout of 150 s too. The load then stopped, and the next check, 0.4 s later, passed. So the run shows that the copy no longer restarts,
+but not that the replica then keeps up with the load.
