@@ -173,14 +173,25 @@ class IndexedMailSearchTest {
                 .mapToObj(_ -> createUnspacedText(random, 10, List.of("", "", " ", "、", "。 ")))
                 .toList();
         bodies.forEach(body -> fixture.addMessages("\n" + body));
-        for (int queryIndex = 0; queryIndex < 150; queryIndex++) {
-            String text = createUnspacedText(random, random.nextInt(1, 6), List.of("", " "));
+        List<String> texts = IntStream.range(0, 150)
+                .mapToObj(_ -> createUnspacedText(random, random.nextInt(1, 6), List.of("", " ")))
+                .toList();
+
+        assertRegularExpressionMatches(bodies, texts, "scanned");
+        fixture.index.processBacklog();
+        assertRegularExpressionMatches(bodies, texts, "buffered");
+        fixture.index.commitStore();
+        assertRegularExpressionMatches(bodies, texts, "committed");
+    }
+
+    private void assertRegularExpressionMatches(List<String> bodies, List<String> texts, String indexState) {
+        for (String text : texts) {
             // A body can have spaces anywhere, and punctuation only where the query has a space.
             Pattern pattern =
                     Pattern.compile(text.strip().replaceAll(" +", "[ 、。]*").replaceAll("(?<=[東京])(?=[東京])", " *"));
-            fixture.assertMatches(
-                    new BodyText(text),
-                    IntStream.rangeClosed(1, bodies.size())
+            assertThat(fixture.findMatches(SearchFixture.MAILBOX, new BodyText(text)))
+                    .as("%s: %s", indexState, text)
+                    .containsExactly(IntStream.rangeClosed(1, bodies.size())
                             .filter(sequence ->
                                     pattern.matcher(bodies.get(sequence - 1)).find())
                             .asLongStream()
