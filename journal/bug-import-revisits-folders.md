@@ -14,3 +14,4 @@ A restarted node, or a command of an earlier release, begins at the first folder
 **Test.** `RepeatedTransferTest.importEndsAlthoughNoCallHasTimeForAllFolders`.
 
 **Cost.** The names of the finished folders stay in memory. Each call still reads the progress of all folders once.
+On three real nodes of a busy machine, 3,901 folders of one message took 130 s; the first two calls imported 1,311 and 1,531 of them (one run).

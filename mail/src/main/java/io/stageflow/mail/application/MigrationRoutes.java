@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sun.net.httpserver.HttpExchange;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.maildir.ExportRun;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.ImportRun;
 import io.stageflow.mail.maildir.MaildirExporter;
@@ -26,9 +27,12 @@ public record MigrationRoutes(
         Path rootDirectory,
         GraphRuntime<Envelope> runtime,
         UserDirectory directory,
-        Cache<String, ImportRun> importsByQuery) {
+        Cache<String, ImportRun> importsByQuery,
+        Cache<String, ExportRun> exportsByQuery) {
     /** Shorter than the client's timeout. The client repeats a request that is not complete. */
     private static final long REQUEST_NANOS = Duration.ofSeconds(45).toNanos();
+
+    private static final Duration RUN_TIMEOUT = Duration.ofMinutes(2);
 
     /** The response; {@code directory} is the absolute path on the node. */
     public record Result(String directory, TransferProgress progress) {}
@@ -38,7 +42,8 @@ public record MigrationRoutes(
                 rootDirectory,
                 runtime,
                 directory,
-                Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(2)).build());
+                Caffeine.newBuilder().expireAfterWrite(RUN_TIMEOUT).build(),
+                Caffeine.newBuilder().expireAfterWrite(RUN_TIMEOUT).build());
     }
 
     void addRoutes(AdminServer server, NodeOperations operations) {
@@ -81,6 +86,22 @@ public record MigrationRoutes(
         return progress;
     }
 
+    /** Shares a run as {@link #continueImport} does. */
+    private TransferProgress continueExport(
+            HttpExchange exchange, String mailbox, Path maildir, BooleanSupplier mayContinue) throws IOException {
+        String key = mailbox + "?" + exchange.getRequestURI().getRawQuery();
+        ExportRun run = getOption(exchange, "run_id", text -> text, "").isEmpty()
+                ? null
+                : Objects.requireNonNullElseGet(exportsByQuery.asMap().remove(key), ExportRun::new);
+        boolean deletesObsoleteFiles = getOption(exchange, "delete", Settings::parseBoolean, false);
+        TransferProgress progress =
+                new MaildirExporter(runtime, mailbox, deletesObsoleteFiles, mayContinue, run).exportMailbox(maildir);
+        if (run != null && !progress.isComplete()) {
+            exportsByQuery.put(key, run);
+        }
+        return progress;
+    }
+
     private AdminServer.Response transferMailbox(HttpExchange exchange, boolean isImport) throws InterruptedException {
         Path root = rootDirectory.toAbsolutePath().normalize();
         Path maildir =
@@ -103,12 +124,7 @@ public record MigrationRoutes(
                             maildir.toString(),
                             isImport
                                     ? continueImport(exchange, mailbox, maildir, mayContinue)
-                                    : new MaildirExporter(
-                                                    runtime,
-                                                    mailbox,
-                                                    getOption(exchange, "delete", Settings::parseBoolean, false),
-                                                    mayContinue)
-                                            .exportMailbox(maildir)));
+                                    : continueExport(exchange, mailbox, maildir, mayContinue)));
         } catch (IOException failure) {
             return AdminServer.Response.createError(400, UserError.describeFailure(failure));
         }

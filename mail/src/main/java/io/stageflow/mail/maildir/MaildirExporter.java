@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -45,6 +46,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /** One call of an export. Only the owner of the node's process can read the directories that it creates. */
 public final class MaildirExporter {
@@ -61,7 +63,8 @@ public final class MaildirExporter {
     private final boolean deletesObsoleteFiles;
     private final BooleanSupplier mayContinue;
     private final Set<String> warnings = new LinkedHashSet<>();
-    private final Map<FolderEntry, List<String>> errorsByFolder = new LinkedHashMap<>();
+    private final ExportRun run;
+    private final boolean stopsBetweenFolders;
     private long messageCount;
 
     /**
@@ -71,6 +74,20 @@ public final class MaildirExporter {
      */
     public MaildirExporter(
             GraphRuntime<Envelope> runtime, String mailbox, boolean deletesObsoleteFiles, BooleanSupplier mayContinue) {
+        this(runtime, mailbox, deletesObsoleteFiles, mayContinue, null);
+    }
+
+    /**
+     * If the next call gets the same {@code run}, it skips the finished folders, so this one also stops between them.
+     */
+    public MaildirExporter(
+            GraphRuntime<Envelope> runtime,
+            String mailbox,
+            boolean deletesObsoleteFiles,
+            BooleanSupplier mayContinue,
+            @Nullable ExportRun run) {
+        this.run = run == null ? new ExportRun() : run;
+        this.stopsBetweenFolders = run != null;
         this.bodyReader = runtime.getBodyReader();
         this.client = new MailboxClient(runtime.getKeyedClient(), mailbox);
         this.deletesObsoleteFiles = deletesObsoleteFiles;
@@ -105,11 +122,8 @@ public final class MaildirExporter {
                 throw new IOException("Clients moved or expunged messages during each of passCount=" + passCount
                         + " passes, so some may be missing. Run the export again.");
             }
-            for (Map.Entry<FolderEntry, MailboxReply> entry : states.entrySet()) {
-                if (!Objects.equals(entry.getValue(), previousStates.get(entry.getKey()))
-                        && !exportFolder(tree, entry.getKey(), entry.getValue())) {
-                    return new TransferProgress(messageCount, false, List.copyOf(warnings), List.of());
-                }
+            if (!exportChangedFolders(tree, states)) {
+                return new TransferProgress(messageCount, false, List.copyOf(warnings), List.of());
             }
             previousStates = states;
             states = readStates();
@@ -121,13 +135,32 @@ public final class MaildirExporter {
         FileSystemSync.syncFileSystem(root);
         Files.deleteIfExists(tree.getUnfinishedMarker());
         IOUtils.fsync(root, true);
-        errorsByFolder.keySet().retainAll(states.keySet());
+        run.errorsByFolder.keySet().retainAll(states.keySet());
         List<String> errors =
-                errorsByFolder.values().stream().flatMap(List::stream).toList();
+                run.errorsByFolder.values().stream().flatMap(List::stream).toList();
         if (!errors.isEmpty()) {
             throw new IOException(String.join("\n", errors) + "\nEverything else is in directory=" + root);
         }
         return new TransferProgress(messageCount, true, List.copyOf(warnings), List.of());
+    }
+
+    /**
+     * Returns false if the call must end. Finished folders come last, so that those that clients keep changing cannot
+     * take all the time of each call.
+     */
+    private boolean exportChangedFolders(MaildirTree tree, Map<FolderEntry, MailboxReply> states) throws IOException {
+        run.exportedStates.keySet().retainAll(states.keySet());
+        for (Map.Entry<FolderEntry, MailboxReply> entry : states.entrySet().stream()
+                .filter(entry -> !Objects.equals(entry.getValue(), run.exportedStates.get(entry.getKey())))
+                .sorted(Comparator.comparing(entry -> run.errorsByFolder.containsKey(entry.getKey())))
+                .toList()) {
+            boolean isFirstVisit = !run.errorsByFolder.containsKey(entry.getKey());
+            if (!exportFolder(tree, entry.getKey(), entry.getValue())
+                    || (stopsBetweenFolders && isFirstVisit && !mayContinue.getAsBoolean())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private Map<FolderEntry, MailboxReply> readStates() {
@@ -219,6 +252,7 @@ public final class MaildirExporter {
             if (files.hasOmittedKeywords() && files.removeUnusedKeywords()) {
                 return exportFolder(tree, entry, state);
             }
+            run.exportedStates.put(entry, state);
         } catch (MailboxException _) {
             // The folder was deleted or has another UIDVALIDITY, so another pass follows.
         }
@@ -229,7 +263,7 @@ public final class MaildirExporter {
             errors.add("folder=%s: its files lack the keywords beyond the %d that a Maildir can hold."
                     .formatted(folder.name(), MaildirFolder.MAX_KEYWORD_COUNT));
         }
-        errorsByFolder.put(entry, errors);
+        run.errorsByFolder.put(entry, errors);
         return true;
     }
 

@@ -10,6 +10,7 @@ import io.stageflow.mail.lifecycle.RestoreTarget;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.InterceptingClient;
 import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.maildir.ExportRun;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.ImportRun;
 import io.stageflow.mail.maildir.MaildirExporter;
@@ -235,6 +236,52 @@ class RepeatedTransferTest {
         for (int index = 1; index <= 20; index++) {
             assertThat(runCommand("STATUS F%d (MESSAGES UNSEEN)".formatted(index)))
                     .contains("MESSAGES 2 UNSEEN 1");
+        }
+    }
+
+    @Test
+    void exportCallsRepeatOnlyChangedFolders() throws Exception {
+        for (int index = 1; index <= 20; index++) {
+            writeFolder(".F" + index, "V%d Ga%<d".formatted(index), 2);
+        }
+        importMaildir();
+        AtomicInteger readCount = new AtomicInteger();
+        fixture.requests.interceptQuery(
+                query -> {
+                    readCount.addAndGet(query.hasMessages() ? 1 : 0);
+                    return false;
+                },
+                Supplier::get);
+        Path outputDirectory = directory.resolve("export");
+        // The second run has no file to write.
+        for (int runIndex = 0; runIndex < 2; runIndex++) {
+            ExportRun run = new ExportRun();
+            boolean isComplete = false;
+            for (int callIndex = 0; !isComplete; callIndex++) {
+                readCount.set(0);
+                isComplete = new MaildirExporter(
+                                fixture.createInterceptedRuntime(),
+                                ImapFixture.USER,
+                                /* deletesObsoleteFiles= */ true,
+                                () -> readCount.get() < 5,
+                                run)
+                        .exportMailbox(outputDirectory)
+                        .isComplete();
+                assertThat(readCount.get())
+                        .as("batches of callIndex=%d", callIndex)
+                        .isLessThanOrEqualTo(5);
+                assertThat(callIndex).isLessThan(6);
+                if (runIndex == 0 && callIndex == 0) {
+                    ImapFixture.Client client = fixture.selectInbox();
+                    client.runCommand("SELECT F9");
+                    client.runCommand("MOVE 1 INBOX");
+                }
+            }
+            assertThat(outputDirectory.resolve("cur").toFile().list()).hasSize(3);
+            for (int index = 1; index <= 20; index++) {
+                assertThat(outputDirectory.resolve(".F" + index, "cur").toFile().list())
+                        .hasSize(index == 9 ? 1 : 2);
+            }
         }
     }
 
