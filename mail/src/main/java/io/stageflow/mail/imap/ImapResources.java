@@ -4,6 +4,8 @@ import io.stageflow.control.admission.FairShareLimiter;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.net.IpRange;
 import java.net.InetAddress;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The connections and the memory that all IMAP listeners of a node share (I1). The owner of a session is its account,
@@ -23,6 +25,7 @@ public final class ImapResources {
     final FairShareLimiter<String> contentMemory;
     final FairShareLimiter<String> commandMemory;
     final FairShareLimiter<String> viewMemory;
+    final Set<ViewLease> leasesWithSearchCache = ConcurrentHashMap.newKeySet();
     final FetchCache fetchCache;
     private final long viewMemoryBytes;
     private final long commandMemoryBytes;

@@ -26,6 +26,11 @@ final class SelectedFolder {
 
     private static final int BLOCK_OVERHEAD_BYTES = 48;
 
+    /** The encoded SequenceBlocks of the messages up to {@code lastUid}; one to three bytes per message. */
+    private record SearchCache(List<ByteString> blocks, long lastUid, long sizeBytes) {
+        static final SearchCache EMPTY = new SearchCache(List.of(), 0, 0);
+    }
+
     final MailboxClient client;
     final int folderId;
     final boolean isReadOnly;
@@ -39,14 +44,12 @@ final class SelectedFolder {
     private final SequenceSet ownChangeNumbers = new SequenceSet();
     /** Messages whose flags another session changed, and then this one, since the last synchronization. */
     private SequenceSet contestedUids = new SequenceSet();
-    /** Read at the first text search; one to three bytes per message. */
-    private final List<ByteString> sequenceBlocks = new ArrayList<>();
+    /** Read at the first text search. Any thread can drop it. */
+    private volatile SearchCache searchCache = SearchCache.EMPTY;
 
     /** Whether the last change of flags or read of messages found no change or message that is still to be reported. */
     boolean wasCurrentAtLastReply;
 
-    private long searchCacheBytes;
-    private long lastUidWithSequence;
     private @Nullable List<String> announcedKeywords;
 
     /** Selects the folder and writes the untagged responses of SELECT. */
@@ -84,17 +87,17 @@ final class SelectedFolder {
 
     /** Returns the encoded SequenceBlocks of at least the messages of the view. */
     List<ByteString> getSequenceBlocks() {
-        if (lastUidWithSequence < state.getLastUid()) {
-            try {
-                client.extendSequenceBlocks(folderId, sequenceBlocks, state.getLastUid());
-            } finally {
-                searchCacheBytes = sequenceBlocks.stream()
-                        .mapToLong(block -> block.size() + BLOCK_OVERHEAD_BYTES)
-                        .sum();
-            }
-            lastUidWithSequence = state.getLastUid();
+        SearchCache cache = searchCache;
+        if (cache.lastUid() >= state.getLastUid()) {
+            return cache.blocks();
         }
-        return sequenceBlocks;
+        List<ByteString> blocks = new ArrayList<>(cache.blocks());
+        client.extendSequenceBlocks(folderId, blocks, state.getLastUid());
+        long sizeBytes = blocks.stream()
+                .mapToLong(block -> block.size() + BLOCK_OVERHEAD_BYTES)
+                .sum();
+        searchCache = new SearchCache(blocks, state.getLastUid(), sizeBytes);
+        return blocks;
     }
 
     /** Returns the memory that this selection holds between commands, besides its search cache. */
@@ -107,13 +110,11 @@ final class SelectedFolder {
     }
 
     long getSearchCacheBytes() {
-        return searchCacheBytes;
+        return searchCache.sizeBytes();
     }
 
     void dropSearchCache() {
-        sequenceBlocks.clear();
-        searchCacheBytes = 0;
-        lastUidWithSequence = 0;
+        searchCache = SearchCache.EMPTY;
     }
 
     void requireWritable() {
