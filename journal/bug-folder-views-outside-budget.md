@@ -13,5 +13,10 @@ memory that a selection holds. The search cache is dropped first. Then SELECT is
 **Cost.** The content pool shrinks from 6.25% to 5% of the budget. A node can refuse a SELECT that it used to accept. A search whose cache
 was dropped makes one more query per 262,144 messages. The time of commands was not measured.
 
-**Not covered.** The set of UIDs that a running command names is still unpacked and has no reservation, nor has the snapshot that a SELECT reads.
-`reservesMemoryForTheUidsOfARunningCommand` shows the first as an expected failure. No fix was tried.
+**FETCH**, which a slow client can keep running for hours, unpacked all the UIDs that it named. It now holds ranges of sequence numbers, which
+have no gaps, and translates one batch at a time. Before that, `unpacksOneBatchOfAFragmentedViewAtATime` allocated 15.6 MB for the first batch of
+200,000 ranges. The cost is one more binary search per message, which was not measured.
+
+**Not covered.** STORE, COPY, MOVE and UID EXPUNGE still unpack their UIDs without a reservation, as do SELECT and the report of other sessions' changes.
+`reservesMemoryForTheUidsOfARunningCommand` shows it for STORE, as an expected failure.
+Reserving command memory was rejected on paper: sessions of an unavailable partition would hold it while they wait, and block other accounts (HI4).

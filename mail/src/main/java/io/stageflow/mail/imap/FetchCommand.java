@@ -5,7 +5,6 @@ import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
-import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.mailbox.SystemFlag;
@@ -73,7 +72,7 @@ final class FetchCommand {
     /** Returns the response code, which may be empty. */
     String fetchMessages(CommandReader reader, boolean usesUids) throws IOException {
         String setText = reader.readToken("");
-        SequenceSet uids = folder.view.resolveSet(setText, usesUids, true);
+        SequenceSet numbers = folder.view.resolveNumbers(setText, usesUids);
         if (usesUids) {
             itemNames.add("UID");
         }
@@ -88,7 +87,7 @@ final class FetchCommand {
         int batchSize = sections.isEmpty() || readsExcerpts
                 ? MailboxStage.BATCH_SIZE
                 : SessionMemory.UNRESERVED_BYTES / RECORD_BYTES;
-        var batches = MailboxClient.splitBatches(uids, batchSize).iterator();
+        var batches = folder.view.iterateUidBatches(numbers, batchSize);
         // UID FETCH includes every message that was delivered before it (I8). Its first read shows whether the view
         // does.
         if (usesUids) {
@@ -98,8 +97,8 @@ final class FetchCommand {
             writtenCount = firstCount.orElse(0);
             if (firstCount.isEmpty()) {
                 folder.synchronize(true);
-                uids = folder.view.resolveSet(setText, true, true);
-                batches = MailboxClient.splitBatches(uids, batchSize).iterator();
+                numbers = folder.view.resolveNumbers(setText, true);
+                batches = folder.view.iterateUidBatches(numbers, batchSize);
             }
         }
         while (batches.hasNext()) {
@@ -113,7 +112,7 @@ final class FetchCommand {
             throw ImapException.createNo(
                     "[CORRUPTION] The content of " + lostCount + " of these messages is permanently lost");
         }
-        return writtenCount < SequenceSets.countSequences(uids) ? "EXPUNGEISSUED" : "";
+        return writtenCount < SequenceSets.countSequences(numbers) ? "EXPUNGEISSUED" : "";
     }
 
     private void selectContent() {

@@ -1,6 +1,9 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.mailbox.MailboxClient;
+import java.util.Iterator;
+import java.util.List;
 import java.util.stream.Stream;
 import org.apache.lucene.util.packed.PackedInts;
 import org.apache.lucene.util.packed.PackedLongValues;
@@ -56,6 +59,38 @@ final class UidView {
      * are ignored, unless they are sequence numbers and {@code isStrict} is set.
      */
     SequenceSet resolveSet(String text, boolean isUidSet, boolean isStrict) {
+        return selectUids(parseUidRanges(text, isUidSet, isStrict));
+    }
+
+    /** Like a strict {@link #resolveSet}, but returns sequence numbers, whose ranges do not end at gaps in the UIDs. */
+    SequenceSet resolveNumbers(String text, boolean isUidSet) {
+        SequenceSet numbers = new SequenceSet();
+        for (SequenceSet.Range uids :
+                parseUidRanges(text, isUidSet, /* isStrict= */ true).listRanges()) {
+            numbers.addRange(findCeilingNumber(uids.start()), findCeilingNumber(uids.end()));
+        }
+        return numbers;
+    }
+
+    /** Returns the UIDs of the messages with the sequence numbers {@code numbers}, and unpacks one batch at a time. */
+    Iterator<List<Long>> iterateUidBatches(SequenceSet numbers, int batchSize) {
+        return MailboxClient.splitBatches(numbers, batchSize)
+                .map(batch -> batch.stream().map(this::findUid).toList())
+                .iterator();
+    }
+
+    /** Returns the number of the first message whose UID is at least {@code uid}, or the one after the last message. */
+    private long findCeilingNumber(long uid) {
+        if (messageCount == 0) {
+            return 1;
+        }
+        long index = findRangeIndex(uid, firstUids);
+        long firstNumber = firstNumbers.get(index);
+        return firstNumber + Math.clamp(uid - firstUids.get(index), 0L, firstNumbers.get(index + 1) - firstNumber);
+    }
+
+    /** The result includes UIDs that no message has. */
+    private SequenceSet parseUidRanges(String text, boolean isUidSet, boolean isStrict) {
         long last = isUidSet && messageCount > 0 ? findUid(messageCount) - uidBase : messageCount;
         SequenceSet selected = new SequenceSet();
         for (String element : text.split(",", -1)) {
@@ -73,7 +108,7 @@ final class UidView {
                 selected.addRange(findUid(low), findUid(Math.min(high, messageCount)) + 1);
             }
         }
-        return selectUids(selected);
+        return selected;
     }
 
     /** Returns the greatest number in the set {@code text}, or 0 if it has only wildcards. */

@@ -26,8 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
-import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -334,10 +333,28 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
         return splitBatches(uids, MailboxStage.BATCH_SIZE);
     }
 
+    /** The stream's iterator holds one batch at a time. That of a {@code flatMap} would buffer a whole range. */
     public static Stream<List<Long>> splitBatches(SequenceSet uids, int batchSize) {
-        return uids.listRanges().stream()
-                .flatMap(range -> LongStream.range(range.start(), range.end()).boxed())
-                .gather(Gatherers.windowFixed(batchSize));
+        SequenceSet snapshot = uids.copy();
+        Supplier<List<Long>> batches = new Supplier<>() {
+            private int rangeIndex;
+            private long nextUid = Long.MIN_VALUE;
+
+            @Override
+            public List<Long> get() {
+                List<Long> batch = new ArrayList<>();
+                while (batch.size() < batchSize && rangeIndex < snapshot.getRangeCount()) {
+                    SequenceSet.Range range = snapshot.getRange(rangeIndex);
+                    nextUid = Math.max(nextUid, range.start());
+                    batch.add(nextUid++);
+                    if (nextUid == range.end()) {
+                        rangeIndex++;
+                    }
+                }
+                return Collections.unmodifiableList(batch);
+            }
+        };
+        return Stream.iterate(batches.get(), batch -> !batch.isEmpty(), _ -> batches.get());
     }
 
     private MailboxReply decodeReply(byte[] encodedReply) {

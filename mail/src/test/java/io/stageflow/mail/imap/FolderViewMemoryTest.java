@@ -3,6 +3,9 @@ package io.stageflow.mail.imap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import com.sun.management.ThreadMXBean;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.imap.ImapFixture.Client;
@@ -12,9 +15,14 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -71,23 +79,106 @@ class FolderViewMemoryTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "KB55", message = "reserved bytes during a FETCH of a fragmented folder")
+    void evictsTheSearchCacheOfAnIdleSessionForAView(@TempDir Path directory) throws IOException {
+        try (ImapFixture fixture = new ImapFixture(directory)) {
+            fixture.deliverMessage("\ninvoice");
+            Client idleClient = fixture.selectInbox();
+            // An unknown field gives the only block the size of a large folder's blocks.
+            ByteString padding = UnknownFieldSet.newBuilder()
+                    .mergeLengthDelimitedField(1000, ByteString.copyFrom(new byte[700_000]))
+                    .build()
+                    .toByteString();
+            fixture.requests.interceptQuery(StateQuery::hasSequencesFromUid, sendRequest -> {
+                MailboxReply.Builder reply =
+                        MailboxReply.parseFrom(sendRequest.get().join()).toBuilder();
+                reply.setSequenceBlocks(0, reply.getSequenceBlocks(0).concat(padding));
+                return CompletableFuture.completedFuture(reply.build().toByteArray());
+            });
+            assertThat(idleClient.runCommand("SEARCH BODY invoice")).contains("* SEARCH 1");
+            await().until(() -> fixture.resources.viewMemory.getUsedAmount() > 600_000);
+
+            Client client = fixture.selectInbox();
+            assertThat(examineUids(fixture, client, createRandomUids(200_000))).contains("tag OK");
+
+            client.runCommand("SELECT Junk");
+            assertThat(fixture.resources.viewMemory.getUsedAmount()).isZero();
+            assertThat(idleClient.runCommand("SEARCH BODY invoice")).contains("* SEARCH 1");
+            idleClient.runCommand("LOGOUT");
+            await().until(fixture.resources.leasesWithSearchCache::isEmpty);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB55", message = "reserved bytes during a STORE of a fragmented folder")
     void reservesMemoryForTheUidsOfARunningCommand(@TempDir Path directory) throws IOException {
         try (ImapFixture fixture = new ImapFixture(directory)) {
             Client client = fixture.selectInbox();
-            examineUids(fixture, client, createRandomUids(UID_RANGE_COUNT));
+            interceptSelection(fixture, createRandomUids(UID_RANGE_COUNT));
+            client.runCommand("SELECT INBOX");
             CompletableFuture<Long> reservedBytes = new CompletableFuture<>();
-            fixture.requests.interceptQuery(StateQuery::hasMessages, _ -> {
+            fixture.requests.interceptBatch(0, _ -> {
                 reservedBytes.complete(fixture.resources.contentMemory.getUsedAmount()
                         + fixture.resources.commandMemory.getUsedAmount());
                 return ImapFixture.createUnavailableReply();
             });
-            client.tryCommand("FETCH 1:* FLAGS");
+            client.tryCommand("STORE 1:* +FLAGS (\\Seen)");
 
             assertThat(reservedBytes.resultNow())
-                    .as("reserved bytes during a FETCH of a fragmented folder")
+                    .as("reserved bytes during a STORE of a fragmented folder")
                     .isGreaterThanOrEqualTo(UID_RANGE_COUNT * UID_RANGE_SIZE_BYTES);
         }
+    }
+
+    @Test
+    void allocatesOneBatchOfALongUidRangeAtATime() {
+        SequenceSet uids = SequenceSets.createRange(1, 1_000_001);
+
+        assertThat(measureAllocatedBytes(
+                        () -> MailboxClient.splitBatches(uids).iterator().next()))
+                .isLessThan(2 * SessionMemory.MIN_CONTENT_BYTES);
+    }
+
+    @Test
+    void unpacksOneBatchOfAFragmentedViewAtATime() {
+        UidView view = new UidView(createRandomUids(200_000), 0);
+
+        assertThat(measureAllocatedBytes(() -> view.iterateUidBatches(view.resolveNumbers("1:*", true), 100)
+                        .next()))
+                .isLessThan(SessionMemory.UNRESERVED_BYTES);
+    }
+
+    @Test
+    void batchesOfSequenceNumbersAgreeWithTheResolvedSet() {
+        Random random = new Random(1);
+        for (int index = 0; index < 2000; index++) {
+            UidView view = new UidView(createRandomUids(index % 20), random.nextInt(2));
+            boolean isUidSet = view.getMessageCount() == 0 || random.nextBoolean();
+            long bound = isUidSet ? 400 : view.getMessageCount() + 1;
+            String text = List.of("%d", "%d:*", "*", "%d:%d", "%d:%d,%d,%d:%d")
+                    .get(random.nextInt(5))
+                    .formatted(random.longs(5, 1, bound).boxed().toArray());
+            int batchSize = random.nextInt(1, 30);
+
+            assertThat(view.iterateUidBatches(view.resolveNumbers(text, isUidSet), batchSize))
+                    .toIterable()
+                    .as("index=%d text=%s", index, text)
+                    .isEqualTo(view.resolveSet(text, isUidSet, true).listRanges().stream()
+                            .flatMap(range ->
+                                    LongStream.range(range.start(), range.end()).boxed())
+                            .gather(Gatherers.windowFixed(batchSize))
+                            .toList());
+        }
+    }
+
+    private static long measureAllocatedBytes(Supplier<List<Long>> createBatch) {
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        // The first call also loads classes.
+        List<Long> expected = createBatch.get();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        List<Long> batch = createBatch.get();
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+        assertThat(batch).isNotEmpty().isEqualTo(expected);
+        return allocatedBytes;
     }
 
     @Test
@@ -118,8 +209,13 @@ class FolderViewMemoryTest {
         return uids;
     }
 
-    /** The mailbox answers as if INBOX had {@code uids}, which would take minutes to store. */
     private static String examineUids(ImapFixture fixture, Client client, SequenceSet uids) throws IOException {
+        interceptSelection(fixture, uids);
+        return client.tryCommand("EXAMINE INBOX");
+    }
+
+    /** The mailbox answers as if INBOX had {@code uids}, which would take minutes to store. */
+    private static void interceptSelection(ImapFixture fixture, SequenceSet uids) {
         long endUid = uids.getRange(uids.getRangeCount() - 1).end();
         fixture.requests.interceptQuery(StateQuery::hasSelection, sendRequest -> {
             MailboxReply.Builder reply =
@@ -130,6 +226,5 @@ class FolderViewMemoryTest {
                             .toDeltas());
             return CompletableFuture.completedFuture(reply.build().toByteArray());
         });
-        return client.tryCommand("EXAMINE INBOX");
     }
 }
