@@ -21,6 +21,23 @@ The only fix is a goodput of 80% while all mail is indexed, which depends on the
 
 ## Test
 
-`ClosedLoopTest.holdsGoodputInASurgeWithoutDeferral` was meant as the expected failure, but passes: after 5 s of a surge without deferral, four periods
-of 5 s had 84-93% of peak with a level backlog. Its model has no readers and no JIT compiler. So no test shows this bug.
-No real cluster has run an overload for more than 15 minutes.
+`ClosedLoopTest.holdsGoodputInASurgeWhileTheWorkersIndexAllMail` is the expected failure: a surge without deferral has 66% of peak.
+`holdsGoodputInASurgeWithTheIndexOnTheWorkers` is its control, with 90% while everything is deferred.
+
+`holdsGoodputInASurgeWithoutDeferral` passes because its index stage is blocking. The simulation gives such a stage threads that take no CPU time from
+other work, so that cluster sustained 114-117% of its computed peak. Production's stage runs on the shared workers. With that, the model delivers 93-97% of the
+computed peak when offered all of it. The missing readers and JIT compiler were a wrong guess. The older cases of `ClosedLoopTest` still use the blocking stage.
+
+One simulated surge of 18 minutes, with deferral and the index on the workers:
+
+| Minutes | 1 | 2-5 | 6-15 | 16-18 |
+|---|---|---|---|---|
+| Share of peak | 89% | 73-74% | 60-69% | 69-71% |
+
+**The model is below 80% from the second minute**, when the pace begins. Real surges of 10 minutes [kept 80%](../docs/performance.md#overload). The model's index
+has 30% of a message's cost, and its batches do not become cheaper under load. No real cluster has run an overload for more than 15 minutes.
+
+## Why admission cannot fix it
+
+A surge admits almost only legitimate mail, which costs the model 775 µs against 598 for the mix that defines the peak. That bounds goodput at 77% even
+if refusals were free. A latency target of 650 ms for good senders gave 64%. What remains is to admit spam instead of good mail, or to make messages cheaper.

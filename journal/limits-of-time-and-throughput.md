@@ -6,6 +6,9 @@ Each finding was compared with the [guarantees](../docs/guarantees.md) and the o
 
 | Id | Promise | Evidence |
 |---|---|---|
+| KB17 | Guarantees: delivery p99 under 30 s | [A storm on 150 cold nodes](bug-cold-storm-delays-mail.md), for the mail of one copyset |
+| KB23 | Guarantees: 80% of peak | [The window oscillates with network delay](bug-window-oscillates-with-network-delay.md) |
+| KB33 | Performance: the target of accepting 99% of good mail in a storm | [A slower machine keeps its scoring](bug-good-senders-refused-in-storm.md) |
 | KB34 | Guarantees: acknowledgment p99.9 under 250 ms while one node fails | [A hedge went to the stopped node](bug-hedge-to-stopped-node.md) |
 | KB52 | Performance: the target of accepting 99% of good mail in a storm | `ClosedLoopTest.acceptsLegitimateMailDuringAStormWhileTheCpuSpeedVaries`: after one second at 55% speed, the next four at 80% accept 70%. Admission allows a queue of 150 ms, and a refused connection defers up to 200 messages. [Other variants of the cutoff](admission-cutoff.md#the-step-and-the-oscillation) gained nothing. No page limits the variation of goodput between seconds |
 
@@ -13,8 +16,6 @@ Each finding was compared with the [guarantees](../docs/guarantees.md) and the o
 
 | Id | Promise | Evidence |
 |---|---|---|
-| KB17 | Guarantees: delivery p99 under 30 s | `bin/simulate --bad-day 40 --cold` completes with an oldest request of 14 s. At 300 nodes, the first of six steps took 8 minutes on a busy host, and the run was stopped. The last longer run at that size [reached 41 s](delivery-relay.md#the-congestion-collapse), so the bug stays open |
-| KB23 | Guarantees: 80% of peak | [One run](network-delay.md) had 71% and 51% with 200 and 400 ms on every link, as shares of the peak without delay. The peak with that delay was not measured. `ClosedLoopTest` passes at both delays, and the simulation has no TCP buffers, which are the suspect. It stays open |
 | KB36 | Guarantees: repair costs at most 5% of goodput | The 5.4% and 6.3% are from earlier builds, and include JIT warm-up. The latest three runs of `bench repair` had 1-4%. In a simulation at 80% of the survivors' capacity, all 800 requests/s were delivered while a wiped node caught up |
 
 ## No promise is broken
@@ -22,7 +23,6 @@ Each finding was compared with the [guarantees](../docs/guarantees.md) and the o
 | Id | Finding | What the pages say |
 |---|---|---|
 | KB32 | The repair of a large disk takes days | Sizing states a day to five days, and the two hours of a comparison. The guarantees set no time, and assume one lost member per copyset |
-| KB33 | 95-98% of good mail is accepted at once beside a much slower machine, or in `carabao-day` | Performance reports these misses of its target. The guarantees allow any temporary refusal, and slow-nodes.md states that unequal nodes refuse from 82% of their capacity |
 | KB35 | A restarted node is slow, and ready after 15-34 s | Scale and operations say that it is slow for minutes. The guarantees count a node that catches up as down, without a time limit |
 | KB37 | IMAP p99 of 0.6-1.4 s in an overload; slow or refused searches | No user page limits IMAP latency. Performance has the p99, and search.md the 34 s and the `NO [UNAVAILABLE]` after 10 s |
 | KB49 | 2% of IMAP sessions failed in one phase of b05992b | The kind of failure was not recorded, and temporary errors are allowed. It is unexplained, and needs 40 machines to repeat |

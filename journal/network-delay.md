@@ -28,7 +28,7 @@ One `inbound` surge per build, on half-core nodes on separate machines. Every ma
 
 **The target is missed.** `ClosedLoopTest` has 113-120% at both delays, because its network has no bandwidth limit. At 400 ms, real windows swung between 100
 and 600, latency reached 3 s, and 4-13% of the CPU was idle. TCP's send buffer is the suspect, since each writer had only two peers. That was not checked.
-Partitions were still refused in bursts.
+Partitions were still refused in bursts. A later simulation [shows the loss without any bandwidth limit](bug-window-oscillates-with-network-delay.md).
 
 ## One slow disk or link
 

@@ -5,7 +5,7 @@ A dagger (†) marks a verdict that rests on the list of changes and the reviews
 
 **Applied since:** T1 (with the fix of KB25), T2 (a disk is replaced after latent damage if the full `check-stop` allows it), T18 (a sweep
 must reclaim the bodies that were exempt), T6, T10, T14, T27, T28, T30 (without the PROXY protocol), T31 and T32. `ClosedLoopTest` already had the bounds of T26.
-T27's flood fails with its original mix, because 9% of the ordinary mail is refused, nearly all of it spam. That case is an expected failure; no fix was tried.
+T27's flood fails with its original mix, because 9% of the ordinary mail is refused, nearly all of it spam. That case is an expected failure; [four attempts at a fix](bug-flood-refuses-other-mail.md) failed.
 T8 and T12 were recorded again, with about 1,500 messages each on an overloaded host. They violated only `slow_delivery`, with p99 84 s and 46 s, which
 includes 67 s and twice 35 s without service. T11 was not run.
 

@@ -71,9 +71,11 @@ class ColdClusterStormTest {
         memberIds.subList(0, 2).forEach(nodeId -> pauseRepeatedly(fixture.cluster.getMachine(nodeId)));
         setCpuSlowdown(cpuSlowdowns[1]);
         double requestRate = ACCEPTED_STORM_RATE * NODE_COUNT * keyShare;
+        int firstOnsetId = fixture.lastRequestId + 1;
         int acceptedCount =
                 fixture.runLoad(requestRate, ONSET_SECONDS).acknowledgmentMillis.size();
         Set<Integer> undeliveredIds = new HashSet<>(fixture.undeliveredAcknowledgmentNanos.keySet());
+        undeliveredIds.removeIf(requestId -> requestId < firstOnsetId);
         for (int second = ONSET_SECONDS; second < ONSET_SECONDS + 30 && !undeliveredIds.isEmpty(); second++) {
             setCpuSlowdown(cpuSlowdowns[1 + second / STEP_SECONDS]);
             fixture.runLoad(requestRate, 1);
@@ -114,10 +116,8 @@ class ColdClusterStormTest {
         if (source.checkKey(key) == null
                 && source.openSession().admitRequest(0, 1) instanceof Admission.Admitted<Integer>(var upload)) {
             SimulatedProcess.consumeCpu(process, REQUEST_CPU_NANOS);
-            int requestId = ++fixture.lastRequestId;
-            var _ = upload.commit(List.of(key), requestId)
-                    .thenRun(() ->
-                            fixture.undeliveredAcknowledgmentNanos.put(requestId, fixture.simulation.getNanoTime()));
+            // These requests are load only: the assertion covers those of LoadFixture.runLoad.
+            var _ = upload.commit(List.of(key), ++fixture.lastRequestId);
         }
     }
 }
