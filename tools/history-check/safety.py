@@ -109,6 +109,11 @@ class FolderHistory:
                     yield "false_search_hit", describe_read(read, uid)
             if read.kind not in ("search", "insert"):
                 yield from self.check_flags(read)
+            elif read.kind == "insert":
+                # Only a copy can have its flag before the insert starts, and copy_flag records that as -inf.
+                for uid in read.uids:
+                    if -math.inf < self.flags.certain_times.get(uid, math.inf) < read.start:
+                        yield "wrong_flag", describe_read(read, uid)
             if read.kind != "search":
                 yield from self.check_contents(read, transactions)
 

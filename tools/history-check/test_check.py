@@ -278,6 +278,12 @@ class CheckerTest(unittest.TestCase):
         self.events.append(Operation("flag", 1, "user", "INBOX", 1, 3, 3, 6, 7, True))
         self.assert_rules("wrong_flag")
 
+    def test_detects_a_flag_that_precedes_its_append(self) -> None:
+        self.append_last_message()
+        self.events.append(Operation("flag", 1, "user", "INBOX", 1, 3, 3, 0, 0.5, True))
+        self.poll.flagged_uids = self.final.flagged_uids = self.fetch.flagged_uids = [3]
+        self.assert_rules("wrong_flag")
+
     def test_detects_wrong_search_result(self) -> None:
         self.events.append(replace(self.poll, kind="search", start=4, end=5, topic="topic-c", uids=[1]))
         self.assert_rules("search_miss", "false_search_hit")

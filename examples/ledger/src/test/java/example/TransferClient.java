@@ -79,7 +79,9 @@ final class TransferClient {
             String statusLine = readLine(input);
             byte[] body = readBody(input);
             assertThat(statusLine.substring(9, 12)).isIn("200", "202", "429", "503");
-            if (statusLine.contains("200")) {
+            if (statusLine.contains("503")) {
+                assertThat(body).asString(UTF_8).contains("the idempotency key was not checked");
+            } else if (statusLine.contains("200")) {
                 expected.addReceipt(unanswered.remove(idempotencyKey), body);
             } else if (statusLine.contains("429") && !repeatedKeys.contains(idempotencyKey)) {
                 unanswered.remove(idempotencyKey);

@@ -155,8 +155,13 @@ class UserFileAccountsTest {
                 .toArray(String[]::new);
         Node node = new Node(lines);
         node.loadFile();
-        node.loadFile(lines);
         Node newNode = new Node(lines);
+        // Until another node has that version again, it may as well precede the removals.
+        IntStream.range(0, 5000)
+                .mapToObj("u%d@a.test"::formatted)
+                .forEach(address -> assertThatThrownBy(() -> newNode.resolveMailbox(address))
+                        .hasCauseInstanceOf(UnavailableException.class));
+        node.loadFile(lines);
         assertThat(IntStream.range(0, 5000).mapToObj("u%d@a.test"::formatted))
                 .noneMatch(address -> newNode.resolveMailbox(address).equals(address));
     }

@@ -115,9 +115,9 @@ class UidValidityTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 0", "3, 5"})
-    void replayRestoresUploadsWhoseFolderOrPreviousMessageIsLost(int stageVersion, long reservedUid)
-            throws IOException {
+    @CsvSource({"2, 0, 2 5", "3, 5, 2 5", "3, 0, 1048577 1048578"})
+    void replayRestoresUploadsWhoseFolderOrPreviousMessageIsLost(
+            int stageVersion, long reservedUid, String expectedUids) throws IOException {
         fixture.runtime.getKeyedClient().setStageVersion(stageVersion);
         fixture.runtime.getKeyedClient().setReplayCount(1);
         for (long uid : new long[] {2, 5}) {
@@ -130,7 +130,7 @@ class UidValidityTest {
 
         assertThat(client.runCommand("STATUS Sent (MESSAGES)")).contains("MESSAGES 1");
         client.runCommand("SELECT Imported");
-        assertThat(client.runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH 2 5\n");
+        assertThat(client.runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH " + expectedUids + "\n");
         assertThat(fixture.runtime.getKeyedClient().listReleases()).isEmpty();
     }
 

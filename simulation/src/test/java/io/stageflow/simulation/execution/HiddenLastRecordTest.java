@@ -2,6 +2,7 @@ package io.stageflow.simulation.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.cluster.log.StreamRecovery.OpenStream;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.simulation.SimulatedDisk;
@@ -43,5 +44,9 @@ class HiddenLastRecordTest {
 
         assertThat(cluster.appliedItems).containsExactly(1);
         assertThat(cluster.machines.sumMetric("takeover_unsealed_streams")).isZero();
+        // That metric omits a stream that only an index gap keeps open.
+        assertThat(cluster.machines.listRunningNodes())
+                .flatMap(node -> node.getLog().getRecovery().listOpenStreams())
+                .noneMatch(OpenStream::isSuperseded);
     }
 }
