@@ -121,6 +121,8 @@ class BackupTest {
             assertThat(restored.runImap("bob", "EXAMINE INBOX", FETCH))
                     .contains("of the second Bob")
                     .doesNotContain("of the first Bob");
+            restored.runCommand("mailbox delete --yes fay@example.test")
+                    .assertResult(1, "earlier mailboxes=[fay@example.test]");
             restored.runCommand("directory attach fay@example.test fay@example.test")
                     .assertResult(0, "current");
             assertThat(restored.runImap("fay", "EXAMINE INBOX", FETCH)).contains("of the first Fay");
@@ -129,13 +131,13 @@ class BackupTest {
 
             long loadCount = countUserFileLoads(newDirectory);
             writeUsers(newDirectory, Map.of("ann", "a", "gone", "successor", "kim", "k"));
+            restored.waitUntil(
+                    "directory show gone@example.test",
+                    result -> result.output().matches("(?s).*former +1 .*current +0 .*"));
             // Each node reloads the file by itself, and commands and IMAP can use different nodes.
             while (countUserFileLoads(newDirectory) < loadCount + 3) {
                 Thread.sleep(100);
             }
-            restored.waitUntil(
-                    "directory show gone@example.test",
-                    result -> result.output().matches("(?s).*former +1 .*current +0 .*"));
             assertThat(restored.runImap("kim", "EXAMINE INBOX", FETCH)).contains("of kim");
         }
     }

@@ -2,9 +2,12 @@ package io.stageflow.server.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.server.admin.AdminClient;
+import io.stageflow.server.config.Json;
 import io.stageflow.server.node.NodeProcess;
 import io.stageflow.server.tls.NodeCredentials;
 import jakarta.mail.Folder;
@@ -12,6 +15,7 @@ import jakarta.mail.Session;
 import jakarta.mail.Store;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -154,6 +158,33 @@ class OperatorCommandsTest {
     private static CommandResult runThroughNode(int nodeId, String action) {
         return CommandResult.runCommand(
                 "node", action, "--id", nodeId, "--config", directory.resolve(nodeId + ".conf"));
+    }
+
+    /** The node has no process. It joins as draining, so that it gets no slots. */
+    @Test
+    void refusesAJoinOfARemovedHost() throws Exception {
+        try (ServerSocket socket = new ServerSocket(0, 8, InetAddress.ofLiteral("127.0.0.9"))) {
+            String address = "127.0.0.9:" + socket.getLocalPort();
+            requestJoin(8, address);
+            cluster.waitUntil("node remove --id 8", result -> result.exitCode() == 0);
+            cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
+
+            assertThatThrownBy(() -> requestJoin(9, address)).hasMessageContaining("was removed as nodeId=8");
+        }
+    }
+
+    private static void requestJoin(int nodeId, String address) throws Exception {
+        NodeInfo node = new NodeInfo(nodeId, address, "rack-" + nodeId, 1, NodeInfo.State.DRAINING);
+        Map<String, String> parameters = Map.of(
+                "cluster_id",
+                "test",
+                "node",
+                Json.MAPPER.writeValueAsString(node),
+                "certificate",
+                NodeCredentials.encodeCertificate(directory.resolve("authority/127.0.0.1")));
+        try (AdminClient client = new AdminClient(List.of(cluster.getUrl(0)), directory.resolve("authority"))) {
+            client.sendRequest("POST", "/nodes/join", parameters, byte[].class);
+        }
     }
 
     @Test

@@ -47,6 +47,7 @@ final class ProductionCluster implements AutoCloseable {
 
     private final Path directory;
     private final String sharedSettings;
+    private final Class<?> mainClass;
     private final Map<String, Integer> ports = new HashMap<>();
     private final Map<Integer, Process> processes = new TreeMap<>();
     // Below the ephemeral range, where an outgoing connection could take a port before its node binds it.
@@ -60,6 +61,11 @@ final class ProductionCluster implements AutoCloseable {
 
     /** {@code sharedSettings} includes those of the user directory. */
     ProductionCluster(Path directory, String sharedSettings) throws IOException {
+        this(directory, sharedSettings, StageflowCommand.class);
+    }
+
+    ProductionCluster(Path directory, String sharedSettings, Class<?> mainClass) throws IOException {
+        this.mainClass = mainClass;
         this.directory = directory;
         this.sharedSettings = sharedSettings;
         Files.createFile(directory.resolve("signatures.ndb"));
@@ -125,7 +131,7 @@ final class ProductionCluster implements AutoCloseable {
     }
 
     private Process launchProcess(Path file) throws IOException {
-        return NodeLauncher.startProcess(file);
+        return NodeLauncher.startProcess(mainClass, file);
     }
 
     void stopNode(int nodeId) {

@@ -33,6 +33,7 @@ class ReleaseUpgradeTest {
                 assertExtends(content, mailbox.getValue());
                 assertNoUidGap(content, mailbox.getValue());
             }
+            cluster.waitUntil(() -> cluster.readLog().contains("The search index of the previous release is rebuilt"));
             assertThat(cluster.readLog())
                     .doesNotContain(
                             "differs from that on nodeId", "threw an exception", "The data directory is a copy");
@@ -55,6 +56,7 @@ class ReleaseUpgradeTest {
     void skipsUidsOnCopiesFromBeforeTheUpgrade() throws Exception {
         try (ReleaseCluster cluster = new ReleaseCluster(directory, "0.1.0")) {
             cluster.startNodesOnCopies();
+            cluster.assertRecordedMail();
             String user = cluster.expected.mailboxes().keySet().stream()
                     .filter(address -> !address.equals(LOAD_USER))
                     .findFirst()
@@ -62,7 +64,10 @@ class ReleaseUpgradeTest {
             cluster.sendMessage(2, user, "After the restore");
             cluster.waitUntil(() -> cluster.readBodies(user).contains("After the restore"));
 
-            Map<String, FolderContent> folders = cluster.readMailbox(user).folders();
+            MailboxContent content = cluster.readMailbox(user);
+            assertExtends(content, cluster.expected.mailboxes().get(user));
+            assertThat(cluster.readLog()).doesNotContain("differs from that on nodeId", "threw an exception");
+            Map<String, FolderContent> folders = content.folders();
             cluster.expected.mailboxes().get(user).folders().forEach((name, copiedFolder) -> {
                 FolderContent folder = folders.get(name);
                 if (folder.uidValidity() == copiedFolder.uidValidity() && folder.uidNext() > copiedFolder.uidNext()) {
