@@ -1,5 +1,6 @@
 package io.stageflow.cluster.partition;
 
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.FailedItems;
 import io.stageflow.cluster.keyed.proto.ItemId;
@@ -9,9 +10,11 @@ import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -31,12 +34,16 @@ public final class FailedItemClient {
     public static final MessageId LOWEST_ID = new MessageId(new StreamId(0, 0), 0);
 
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration OUTBOX_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+    private final NodeEnvironment environment;
     private final EventLoop eventLoop;
     private final Membership membership;
     private final RaftGroups groups;
 
     public FailedItemClient(NodeEnvironment environment, Membership membership, RaftGroups groups) {
+        this.environment = environment;
         this.membership = membership;
         this.eventLoop = environment.getEventLoop();
         this.groups = groups;
@@ -58,12 +65,19 @@ public final class FailedItemClient {
                 .setFailedItemsFrom(encodeId(startId, startNumber))
                 .build()
                 .toByteArray();
-        return sendRequest(() -> groups.runQuery(partitionId, query, TIMEOUT));
+        return sendRequest(() -> groups.runQuery(partitionId, query, TIMEOUT)).thenApply(FailedItemClient::decodePage);
     }
 
-    /** Applies the items of one page again, unless that has happened already. Returns those that fail again. */
+    /**
+     * Applies the items of one page again, unless that has happened already. Returns those that fail again, in their
+     * keyed stage or in their edges.
+     */
     public CompletableFuture<Page> retryItems(int partitionId, List<Item> items) {
-        return replicateOperation(partitionId, PartitionOperation.newBuilder().setRetriedItems(encodeIds(items)));
+        ItemIds ids = encodeIds(items);
+        return replicateOperation(partitionId, PartitionOperation.newBuilder().setRetriedItems(ids))
+                .thenCompose(page -> membership.getMap().formatVersion() < FormatVersions.FORMAT_2
+                        ? CompletableFuture.completedFuture(page)
+                        : awaitRetriedItems(partitionId, ids, eventLoop.getNanoTime() + OUTBOX_TIMEOUT.toNanos()));
     }
 
     /** Deletes the items of one page and releases their bodies. Returns no items. */
@@ -71,20 +85,35 @@ public final class FailedItemClient {
         return replicateOperation(partitionId, PartitionOperation.newBuilder().setDiscardedItems(encodeIds(items)));
     }
 
-    private CompletableFuture<Page> replicateOperation(int partitionId, PartitionOperation.Builder operation) {
-        operation.setFormatVersion(membership.getMap().formatVersion());
-        return sendRequest(() ->
-                groups.replicateWithDeadline(partitionId, operation.build().toByteArray(), TIMEOUT));
+    /** An output passes its edges after the retry's operation, from the outbox. */
+    private CompletableFuture<Page> awaitRetriedItems(int partitionId, ItemIds ids, long deadlineNanos) {
+        byte[] query = KeyedQuery.newBuilder().setRetriedItems(ids).build().toByteArray();
+        return sendRequest(() -> groups.runQuery(partitionId, query, TIMEOUT)).thenCompose(result -> {
+            if (!result.getHasQueuedItem()) {
+                return CompletableFuture.completedFuture(decodePage(result));
+            }
+            if (eventLoop.getNanoTime() - deadlineNanos > 0) {
+                throw new UnavailableException("retried items are still in the outbox of partitionId=" + partitionId);
+            }
+            return Futures.awaitDelay(environment, POLL_INTERVAL)
+                    .thenCompose(_ -> awaitRetriedItems(partitionId, ids, deadlineNanos));
+        });
     }
 
-    private CompletableFuture<Page> sendRequest(Supplier<CompletableFuture<byte[]>> request) {
-        return CompletableFuture.supplyAsync(request, eventLoop)
-                .thenCompose(Function.identity())
+    private CompletableFuture<Page> replicateOperation(int partitionId, PartitionOperation.Builder operation) {
+        operation.setFormatVersion(membership.getMap().formatVersion());
+        return sendRequest(() -> groups.replicateWithDeadline(
+                        partitionId, operation.build().toByteArray(), TIMEOUT))
                 .thenApply(FailedItemClient::decodePage);
     }
 
-    private static Page decodePage(byte[] bytes) {
-        FailedItems page = Codec.decodeTrusted(FailedItems::parseFrom, bytes);
+    private CompletableFuture<FailedItems> sendRequest(Supplier<CompletableFuture<byte[]>> request) {
+        return CompletableFuture.supplyAsync(request, eventLoop)
+                .thenCompose(Function.identity())
+                .thenApply(bytes -> Codec.decodeTrusted(FailedItems::parseFrom, bytes));
+    }
+
+    private static Page decodePage(FailedItems page) {
         return new Page(
                 page.getItemsList().stream()
                         .map(item -> new Item(

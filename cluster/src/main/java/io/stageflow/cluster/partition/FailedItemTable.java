@@ -35,12 +35,7 @@ final class FailedItemTable {
             PartitionLayout.writeNumber(state, LAST_NUMBER_KEY, number);
         }
         FailedItem item = FailedItem.newBuilder()
-                .setId(ItemId.newBuilder()
-                        .setStream(StreamKey.newBuilder()
-                                .setNodeId(lineage.getNodeId())
-                                .setEpoch(lineage.getEpoch()))
-                        .setSequence(lineage.getSequence())
-                        .setNumber(number))
+                .setId(createId(lineage, number))
                 .setPending(pending.toBuilder().setLineage(lineage.toBuilder().setFailureNumber(number)))
                 .setExceptionClass(exceptionClass)
                 .build();
@@ -90,5 +85,31 @@ final class FailedItemTable {
             return page.getItemsCount() < PAGE_SIZE;
         });
         return page.build();
+    }
+
+    /** Returns those of the items that have failed again, without their content. */
+    static FailedItems readRetriedItems(KeyValueReader state, ItemIds ids) {
+        FailedItems.Builder result = FailedItems.newBuilder();
+        for (ItemId id : ids.getIdsList()) {
+            byte[] value = state.get(createFailedItemKey(id));
+            if (value != null) {
+                result.addItems(removeContent(Codec.decodeTrusted(FailedItem::parseFrom, value)));
+            }
+        }
+        PartitionLayout.scanTable(state, OutboxTable.ITEM_TABLE, (_, value) -> {
+            ItemLineage lineage =
+                    Codec.decodeTrusted(PendingItem::parseFrom, value).getLineage();
+            result.setHasQueuedItem(ids.getIdsList().contains(createId(lineage, lineage.getFailureNumber())));
+            return !result.getHasQueuedItem();
+        });
+        return result.build();
+    }
+
+    private static ItemId createId(ItemLineage lineage, long number) {
+        return ItemId.newBuilder()
+                .setStream(StreamKey.newBuilder().setNodeId(lineage.getNodeId()).setEpoch(lineage.getEpoch()))
+                .setSequence(lineage.getSequence())
+                .setNumber(number)
+                .build();
     }
 }

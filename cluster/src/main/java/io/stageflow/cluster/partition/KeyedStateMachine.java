@@ -267,6 +267,10 @@ public final class KeyedStateMachine implements GroupStateMachine {
                     .build()
                     .toByteArray();
         }
+        if (query.hasRetriedItems()) {
+            return FailedItemTable.readRetriedItems(state, query.getRetriedItems())
+                    .toByteArray();
+        }
         if (query.hasFailedItemsFrom()) {
             return FailedItemTable.readPage(state, query.getFailedItemsFrom()).toByteArray();
         }

@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -130,6 +131,31 @@ class GraphFailureTest {
         cluster.runCall(node -> node.getFailedItemClient().retryItems(findPartitionId(), failedItems));
         cluster.waitUntilIdle();
         assertThat(listItems(cluster, "end")).containsExactly("xxx end@a");
+    }
+
+    @Test
+    void retryReturnsTheItemsThatFailAgainInAnEdge() {
+        AtomicBoolean isDefective = new AtomicBoolean(true);
+        var cluster = startCluster((_, flow) -> flow.map(
+                        item -> {
+                            if (isDefective.get()) {
+                                throw new IllegalStateException("defect");
+                            }
+                            return item;
+                        },
+                        Codec.TEXT)
+                .addKeyedStage("end", new RecordingStage("end")));
+        sendRequest(cluster, "one");
+        cluster.waitUntilIdle();
+        List<FailedItemClient.Item> failedItems = listFailedItems(cluster);
+        Supplier<FailedItemClient.Page> retryItems =
+                () -> cluster.runCall(node -> node.getFailedItemClient().retryItems(findPartitionId(), failedItems));
+
+        assertThat(retryItems.get().items()).hasSize(1).isEqualTo(failedItems);
+
+        isDefective.set(false);
+        assertThat(retryItems.get().items()).isEmpty();
+        assertThat(listItems(cluster, "end")).hasSize(1);
     }
 
     static Stream<Error> listRecoverableErrors() {
