@@ -10,6 +10,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.stageflow.cluster.transport.HalfClosure;
 import io.stageflow.mail.net.TimeSlice;
 import java.io.EOFException;
 import java.io.IOException;
@@ -77,6 +78,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
+            HalfClosure.keepRegistered(channel);
             channelInactive(context);
         }
     }

@@ -10,6 +10,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.stageflow.cluster.transport.HalfClosure;
 import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.mail.proto.Envelope;
@@ -105,6 +106,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext handlerContext, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
+            HalfClosure.keepRegistered(channel);
             isInputShutDown = true;
             processInput();
         }

@@ -228,6 +228,10 @@ final class ImapFixture implements AutoCloseable {
             socket.getOutputStream().write((line + "\n").replace("\n", "\r\n").getBytes(ISO_8859_1));
         }
 
+        void shutDownOutput() throws IOException {
+            socket.shutdownOutput();
+        }
+
         /** Returns the lines up to and including the first one that starts with {@code prefix}. */
         String readUntil(String prefix) throws IOException {
             StringBuilder text = new StringBuilder();

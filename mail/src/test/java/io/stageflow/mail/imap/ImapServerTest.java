@@ -62,6 +62,18 @@ class ImapServerTest {
     }
 
     @Test
+    void sendsResponsesThatExceedTheSocketBuffersAfterAHalfClose() throws IOException {
+        String body = ("x".repeat(99) + "\n").repeat(20_000);
+        fixture.deliverMessage("\n" + body);
+        Client client = fixture.selectInbox();
+        client.sendLine("tag FETCH 1 BODY.PEEK[]\n".repeat(10) + "last NOOP");
+        client.shutDownOutput();
+        for (int index = 0; index < 10; index++) {
+            assertThat(client.readUntil("tag OK").length()).isGreaterThan(body.length());
+        }
+    }
+
+    @Test
     void fetchesStructureAndSections() throws IOException {
         fixture.deliverMessage(MULTIPART);
         Client client = fixture.selectInbox();

@@ -1,5 +1,6 @@
 package io.stageflow.server.admin;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -143,7 +144,9 @@ public final class AdminServer implements AutoCloseable {
     }
 
     public static <T> T getParameter(HttpExchange exchange, String name, Settings.ValueParser<T> parser) {
-        String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
+        String rawQuery = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
+        // The server decodes the request line as ISO-8859-1, but clients such as curl send unescaped UTF-8.
+        String query = new String(rawQuery.getBytes(ISO_8859_1), UTF_8);
         String pair = Stream.of(query.split("&"))
                 .filter(candidate -> candidate.startsWith(name + "="))
                 .findFirst()

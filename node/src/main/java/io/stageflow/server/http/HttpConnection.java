@@ -23,6 +23,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.stageflow.cluster.transport.HalfClosure;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.server.admin.ConnectionLimit;
@@ -103,6 +104,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             Response response = answerExpectation(head);
             addResponse(context, CompletableFuture.completedFuture(response), response.equals(CONTINUE));
         } else if (event instanceof ChannelInputShutdownEvent) {
+            HalfClosure.keepRegistered(context.channel());
             isInputShutDown = true;
             addResponse(context, CompletableFuture.failedFuture(new EOFException()), false);
         } else if (event instanceof IdleStateEvent) {
@@ -149,9 +151,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
                 return CompletableFuture.completedFuture(UNAUTHORIZED);
             }
             checkEncoding(request.uri());
+            // Netty decodes the request line as ISO-8859-1, but clients such as curl send unescaped UTF-8.
+            String uri = new String(request.uri().getBytes(ISO_8859_1), UTF_8);
             QueryStringDecoder target = QueryStringDecoder.builder()
                     .semicolonIsNormalChar(true)
-                    .build(ORIGIN.matcher(request.uri()).replaceFirst(""));
+                    .build(ORIGIN.matcher(uri).replaceFirst(""));
             String name = request.method() + " " + target.path();
             HttpFrontEnd.SessionRoute route = routes.get(name);
             return route == null

@@ -24,6 +24,7 @@ import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.tls.NodeCredentials;
 import io.stageflow.server.tls.ReloadingKeyManager;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -143,6 +144,35 @@ class HttpFrontEndTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sendsResponsesThatExceedTheSocketBuffersAfterAHalfClose(boolean usesTls, @TempDir Path directory)
+            throws Exception {
+        NodeCredentials credentials = new NodeCredentials(NodeCredentials.issueCredentials(directory, "localhost"));
+        int sizeBytes = 8 << 20;
+        frontEnd.addQueryRoute(
+                "/large",
+                _ -> new CompletableFuture<byte[]>().completeOnTimeout(new byte[sizeBytes], 50, TimeUnit.MILLISECONDS));
+        var eventLoops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+        var listener = new HttpListener(
+                address, usesTls ? ReloadingKeyManager.createServerContext(() -> credentials) : null, null);
+        SocketFactory sockets = usesTls
+                ? NodeCredentials.createClientContext(directory).getSocketFactory()
+                : SocketFactory.getDefault();
+        try (Socket socket = sockets.createSocket(
+                address.getAddress(), frontEnd.start(eventLoops, listener).getPort())) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream()
+                    .write("GET /large HTTP/1.1\r\n\r\nGET /large HTTP/1.1\r\nConnection: close\r\n\r\n"
+                            .getBytes(UTF_8));
+            socket.shutdownOutput();
+            assertThat(socket.getInputStream().transferTo(OutputStream.nullOutputStream()))
+                    .isGreaterThan(2L * sizeBytes);
+        } finally {
+            eventLoops.shutdownGracefully();
+        }
+    }
+
     /** The body exceeds the socket buffers, so the client is still writing when the response is sent. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -194,6 +224,8 @@ class HttpFrontEndTest {
         assertSoftly(softly -> {
             softly.assertThat(exchangeText("GET /echo?key=a;b HTTP/1.1\r\n\r\n"))
                     .endsWith("\r\na;b");
+            softly.assertThat(exchangeText("GET /echo?key=voilà-%C3%A9-東京… HTTP/1.1\r\n\r\n"))
+                    .endsWith("\r\nvoilà-é-東京…");
             softly.assertThat(exchangeText("GET http://a.test:80/echo?key=a HTTP/1.1\r\n\r\n"))
                     .endsWith("\r\na");
             softly.assertThat(
