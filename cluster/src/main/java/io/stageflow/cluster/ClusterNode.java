@@ -188,6 +188,11 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         if (!silentMemberIds.isEmpty()) {
             problems.add("a slot move to this node may need nodes " + silentMemberIds);
         }
+        membership.getMap().listCopysets(environment.getNodeId()).stream()
+                .flatMap(copyset -> listUnreadableMoveSources(copyset.copysetId()).stream())
+                .distinct()
+                .forEach(nodeId ->
+                        problems.add("a slot move to this node awaits the end of a read error on nodeId=" + nodeId));
         replay.describeProblem().ifPresent(problems::add);
         replicas.stream()
                 .flatMap(status -> Stream.ofNullable(status.incompatibility()))
@@ -215,7 +220,20 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
 
     /** Whether this node is in service in the copyset and holds all data of its slot. */
     public boolean isCopysetComplete(int copysetId) {
-        return groups.isCopysetComplete(copysetId) && log.isRepaired(environment.getNodeId(), copysetId);
+        return groups.isCopysetComplete(copysetId)
+                && log.isRepaired(environment.getNodeId(), copysetId)
+                && listUnreadableMoveSources(copysetId).isEmpty();
+    }
+
+    /**
+     * A move to this node must not end while these nodes may hold an only copy, since readers would no longer ask them.
+     */
+    private List<Integer> listUnreadableMoveSources(int copysetId) {
+        Copyset copyset = membership.getMap().copysets().get(copysetId);
+        return log.listUnreadableSources(copysetId).stream()
+                .filter(nodeId -> copyset.isMoveTarget(environment.getNodeId())
+                        && !copyset.nodeIds().contains(nodeId))
+                .toList();
     }
 
     /** See {@link StopCheck#listDiskObstacles}. Thread-safe. */

@@ -6,7 +6,6 @@ import io.stageflow.cluster.ClusterNode;
 import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -75,7 +74,6 @@ class UnreadableOnlyCopyTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "WL1", message = "failure of a read after the move")
     void copyOnAFormerMemberIsNotReportedAsLost() {
         startReadError(/* hasIndexGap= */ false);
         drainHolder();
@@ -85,10 +83,53 @@ class UnreadableOnlyCopyTest {
                 .containsInstanceOf(BodyUnreadableException.class);
     }
 
+    @Test
+    void bodyReleasedDuringADrainIsErased() {
+        startReadError(/* hasIndexGap= */ true);
+        drainHolder();
+        cluster.releaseElements("a", elements.subList(0, 1));
+        cluster.simulation.advanceTime(Duration.ofSeconds(5));
+        holder.getDisk().endReadErrors();
+        cluster.waitUntil(() -> holder.getNode().getLog().isEvacuated());
+
+        Duration erasurePeriod = Duration.ofSeconds(30);
+        cluster.machines.listMachines().forEach(machine -> machine.setErasurePeriod(erasurePeriod));
+        cluster.simulation.advanceTime(erasurePeriod);
+
+        assertThat(List.of(0, 1, 2, 3))
+                .noneMatch(nodeId ->
+                        cluster.hasBodyBytes(nodeId, elements.getFirst().requestId()));
+    }
+
+    @Test
+    void moveWaitsAcrossARestartOfItsTargetUntilTheSourceIsDeclaredLost() {
+        startReadError(/* hasIndexGap= */ false);
+        drainHolder();
+        cluster.machines.getMachine(3).kill();
+        cluster.machines.startNodes();
+        cluster.simulation.advanceTime(Duration.ofSeconds(20));
+        assertThat(isMoveWaiting()).isTrue();
+
+        holder.kill();
+        cluster.declareLost(1);
+
+        cluster.waitUntil(
+                () -> !cluster.machines.getNode(0).getMembership().getMap().holdsData(1));
+        cluster.assertReadable(elements.subList(1, elements.size()));
+    }
+
+    private boolean isMoveWaiting() {
+        return cluster.machines
+                .getNode(3)
+                .listProblems()
+                .contains("a slot move to this node awaits the end of a read error on nodeId=1");
+    }
+
     private void drainHolder() {
         cluster.joinMachine();
         cluster.runCall(node -> node.getAdministration().drainNode(1));
-        cluster.waitUntil(() -> !holder.getNode().getMembership().getMap().holdsData(1));
+        cluster.waitUntil(
+                () -> holder.getNode().getMembership().getMap().listCopysets(1).isEmpty() || isMoveWaiting());
         cluster.simulation.advanceTime(Duration.ofSeconds(15));
     }
 

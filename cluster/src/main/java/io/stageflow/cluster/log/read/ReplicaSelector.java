@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Graduated declustering: sends each read to the copy with the earliest expected completion, which under saturation
@@ -60,7 +61,7 @@ public final class ReplicaSelector {
         boolean mayStillArrive;
         boolean isReclaimed;
         boolean isDiscarded;
-        boolean hasUnreadableCopy;
+        List<Integer> unreadableNodeIds = List.of();
 
         Read(RecordLocation location, int prefixBytes, Priority priority, long mapEpoch, List<Integer> nodeIds) {
             this.mapEpoch = mapEpoch;
@@ -121,6 +122,21 @@ public final class ReplicaSelector {
             return CompletableFuture.failedFuture(
                     new UnavailableException("this node's map lacks copysetId=" + location.copysetId()));
         }
+        return startRead(location, prefixBytes, priority).record;
+    }
+
+    /** Returns the holders that have a lasting read error at {@code location}, unless another has an intact copy. */
+    public CompletableFuture<List<Integer>> listUnreadableHolders(RecordLocation location) {
+        Read read = startRead(location, /* prefixBytes= */ 0, Priority.REPAIR);
+        return read.record
+                .thenApply(_ -> List.<Integer>of())
+                .exceptionallyCompose(failure -> BodyUnreadableException.isUnreadableOrLost(failure)
+                        ? CompletableFuture.completedFuture(
+                                BodyUnreadableException.isUnreadable(failure) ? read.unreadableNodeIds : List.of())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private Read startRead(RecordLocation location, int prefixBytes, Priority priority) {
         Read read = new Read(
                 location, prefixBytes, priority, context.getMap().epoch(), location.listNodeIds(context.getMap()));
         context.rpc().getRetryBudget().recordRequests(1);
@@ -132,7 +148,7 @@ public final class ReplicaSelector {
             read.untriedNodeIds.clear();
         }
         tryNextCopy(read);
-        return read.record;
+        return read;
     }
 
     private void tryNextCopy(Read read) {
@@ -177,7 +193,7 @@ public final class ReplicaSelector {
         if (read.mayStillArrive || read.mapEpoch != context.getMap().epoch()) {
             return new RecordAbsentException(message);
         }
-        return read.hasUnreadableCopy
+        return !read.unreadableNodeIds.isEmpty()
                 ? new BodyUnreadableException(message + " because of a read error")
                 : new RecordLostException(message, false);
     }
@@ -297,7 +313,11 @@ public final class ReplicaSelector {
                 read.outstandingCount--;
                 read.isReclaimed |= records.get(index).length == LogStore.RECLAIMED_RECORD.length;
                 read.isDiscarded |= records.get(index).length == LogStore.DISCARDED_RECORD.length;
-                read.hasUnreadableCopy |= records.get(index).length == LogStore.UNREADABLE_RECORD.length;
+                if (records.get(index).length == LogStore.UNREADABLE_RECORD.length) {
+                    read.unreadableNodeIds = Stream.concat(
+                                    read.unreadableNodeIds.stream(), Stream.of(destination.nodeId()))
+                            .toList();
+                }
                 if (RecordCodec.isIntact(read.location.messageId(), records.get(index))) {
                     read.record.complete(records.get(index));
                 }

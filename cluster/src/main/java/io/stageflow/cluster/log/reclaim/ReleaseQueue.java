@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Passes received releases on in bounded steps, one step at a time, so that they cannot fill the log's write thread.
@@ -100,10 +101,14 @@ final class ReleaseQueue {
         List<RecordLocation> locations =
                 queuedRecords.keySet().stream().limit(MAX_STEP_RECORD_COUNT).toList();
         Set<Integer> repairedCopysetIds = Set.copyOf(context.peers().getPeer(context.getNodeId()).repairedCopysetIds);
+        Set<RecordLocation> awaitedLocations = locations.stream()
+                .filter(location -> context.unreadableSources().mayHoldRecord(context.getMap(), location))
+                .collect(Collectors.toSet());
         Futures.handleResult(
                 context.environment(),
                 context.store().queryIndex(Priority.REPAIR, index -> findBatches(index, locations)),
-                lookup -> applyStep(locations.subList(0, lookup.locationCount()), lookup, repairedCopysetIds),
+                lookup -> applyStep(
+                        locations.subList(0, lookup.locationCount()), lookup, repairedCopysetIds, awaitedLocations),
                 _ -> {
                     locations.forEach(
                             location -> removeRecord(location).result().complete(false));
@@ -111,14 +116,18 @@ final class ReleaseQueue {
                 });
     }
 
-    private void applyStep(List<RecordLocation> locations, Lookup lookup, Set<Integer> repairedCopysetIds) {
+    private void applyStep(
+            List<RecordLocation> locations,
+            Lookup lookup,
+            Set<Integer> repairedCopysetIds,
+            Set<RecordLocation> awaitedLocations) {
         List<RecordUpdate> updates = new ArrayList<>();
         for (RecordLocation location : locations) {
             QueuedRecord queued = removeRecord(location);
             BatchHeader batch = lookup.batches().get(location);
             boolean isRepaired = repairedCopysetIds.contains(location.copysetId());
             if (batch == null) {
-                queued.result().complete(isRepaired && !lookup.hasIndexGap());
+                queued.result().complete(isRepaired && !lookup.hasIndexGap() && !awaitedLocations.contains(location));
             } else {
                 updates.add(new RecordUpdate(location, batch, queued.releases(), isRepaired, queued.result()));
             }

@@ -6,22 +6,26 @@ import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.ListRequest;
+import io.stageflow.cluster.log.proto.ListResponse;
 import io.stageflow.cluster.log.proto.MemberRequirement;
 import io.stageflow.cluster.log.proto.StreamExchange;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.PeerTable;
 import io.stageflow.cluster.log.store.StreamTable;
+import io.stageflow.cluster.log.store.UnreadableSources;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.Placement;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +39,10 @@ final class CopysetRepair {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final Duration REPAIR_INTERVAL = Duration.ofHours(6);
     private static final Duration REQUESTED_REPAIR_DELAY = Duration.ofSeconds(5);
+    private static final Duration MIN_READ_ERROR_INTERVAL = Duration.ofSeconds(10);
+
+    /** While a source has a read error, a pass is followed by a pause of this many times its duration. */
+    private static final int READ_ERROR_PAUSE_FACTOR = 20;
 
     private final LogContext context;
     private final LogMaintenance maintenance;
@@ -42,6 +50,14 @@ final class CopysetRepair {
     private final int ownSlot;
     private final PeerTable.Peer self;
     private final Set<Integer> awaitedNodeIds = new TreeSet<>();
+
+    /** Those that the running or last attempt of a catch-up or a pass has found. */
+    private final Set<UnreadableSources.Source> unreadableSources = new LinkedHashSet<>();
+
+    /** The excluded slots of the pairs that a pass has copied completely. A later index gap hides nothing of them. */
+    private final Set<Integer> completePairSlots = new TreeSet<>();
+
+    private long passDurationNanos;
     private ClusterMap previousMap;
     private boolean isStopped;
     private boolean isRepairRequested;
@@ -122,11 +138,18 @@ final class CopysetRepair {
     private void scheduleRepair() {
         isIdle = true;
         repairTimer.cancel();
-        repairTimer = context.schedule(
-                (isRepairRequested ? REQUESTED_REPAIR_DELAY : REPAIR_INTERVAL).toNanos(), this::repair);
+        long intervalNanos = unreadableSources.isEmpty()
+                ? REPAIR_INTERVAL.toNanos()
+                : Math.clamp(
+                        READ_ERROR_PAUSE_FACTOR * passDurationNanos,
+                        MIN_READ_ERROR_INTERVAL.toNanos(),
+                        REPAIR_INTERVAL.toNanos());
+        repairTimer =
+                context.schedule(isRepairRequested ? REQUESTED_REPAIR_DELAY.toNanos() : intervalNanos, this::repair);
     }
 
     private void repair() {
+        long startNanos = context.getNanoTime();
         isIdle = false;
         isDamagedSincePassStart = false;
         isRepairRequested = false;
@@ -134,6 +157,7 @@ final class CopysetRepair {
                 this::listRepairSources,
                 (nodeId, excludedSlot) -> copyRange(
                         nodeId,
+                        excludedSlot,
                         RecordLocation.createPairKey(copysetId, excludedSlot),
                         RecordLocation.createPairKey(copysetId, excludedSlot + 1),
                         /* isRepair= */ true),
@@ -143,6 +167,11 @@ final class CopysetRepair {
                     // first.
                     isRepairRequested |= self.repairedCopysetIds.add(copysetId);
                     isIntact = !isDamagedSincePassStart;
+                    IntStream.range(0, Placement.COPYSET_SIZE)
+                            .filter(slot ->
+                                    unreadableSources.stream().noneMatch(source -> source.excludedSlot() == slot))
+                            .forEach(completePairSlots::add);
+                    passDurationNanos = context.getNanoTime() - startNanos;
                     scheduleRepair();
                 });
     }
@@ -203,6 +232,7 @@ final class CopysetRepair {
             BiFunction<Integer, Integer, CompletableFuture<?>> task,
             Runnable retry,
             Runnable onSuccess) {
+        unreadableSources.clear();
         List<CompletableFuture<?>> futures = new ArrayList<>();
         for (int slot = 0; slot < Placement.COPYSET_SIZE && !isStopped; slot++) {
             if (slot != ownSlot) {
@@ -218,6 +248,7 @@ final class CopysetRepair {
                 _ -> {
                     if (!isStopped) {
                         awaitedNodeIds.clear();
+                        context.unreadableSources().setSources(copysetId, unreadableSources);
                         onSuccess.run();
                     }
                 },
@@ -246,19 +277,48 @@ final class CopysetRepair {
                         excludedSlot,
                         false,
                         new MessageId(stream.streamId, stream.checkpoint.findNextAbsent(1)));
-                copied = copied.thenCompose(
-                        _ -> copyRange(nodeId, start.toIndexKey(), start.toStreamEndKey(), /* isRepair= */ false));
+                copied = copied.thenCompose(_ -> copyRange(
+                        nodeId, excludedSlot, start.toIndexKey(), start.toStreamEndKey(), /* isRepair= */ false));
             }
             return copied;
         });
     }
 
-    private CompletableFuture<Void> copyRange(int nodeId, byte[] startKey, byte[] endKey, boolean isRepair) {
+    private CompletableFuture<Void> copyRange(
+            int nodeId, int excludedSlot, byte[] startKey, byte[] endKey, boolean isRepair) {
         ListRequest range = ListRequest.newBuilder()
                 .setStartKey(ByteString.copyFrom(startKey))
                 .setEndKey(ByteString.copyFrom(endKey))
                 .setRequirement(createRequirement(nodeId, isRepair))
                 .build();
-        return new RangeCopy(context, maintenance, nodeId, range, isRepair, () -> isStopped).copyRange();
+        return new RangeCopy(
+                        context,
+                        maintenance,
+                        nodeId,
+                        range,
+                        isRepair,
+                        () -> isStopped,
+                        listing -> addHiddenSources(nodeId, excludedSlot, listing),
+                        unreadableSources::add)
+                .copyRange();
+    }
+
+    /** Adds the nodes that may hold batches of a pair which the {@code listing} of {@code nodeId} omits. */
+    private void addHiddenSources(int nodeId, int excludedSlot, ListResponse listing) {
+        if (completePairSlots.contains(excludedSlot)) {
+            return;
+        }
+        if (listing.getHasIndexGap()) {
+            unreadableSources.add(new UnreadableSources.Source(nodeId, excludedSlot, null));
+        }
+        // A target whose peer is not lost lists one node in place of all holders.
+        if (getCopyset().isMoveTarget(context.getNodeId())
+                && !context.isLost(listMembers().get(3 - excludedSlot - ownSlot))) {
+            listing.getUnreadableSourcesList().stream()
+                    .filter(source ->
+                            source.getExcludedSlot() == excludedSlot && source.getNodeId() != context.getNodeId())
+                    .forEach(source -> unreadableSources.add(
+                            new UnreadableSources.Source(source.getNodeId(), excludedSlot, null)));
+        }
     }
 }

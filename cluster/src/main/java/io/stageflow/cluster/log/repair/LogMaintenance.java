@@ -19,6 +19,7 @@ import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogStore;
 import io.stageflow.cluster.log.store.Releases;
 import io.stageflow.cluster.log.store.StreamTable;
+import io.stageflow.cluster.log.store.UnreadableSources;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.rpc.Packet;
@@ -40,6 +41,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -150,9 +152,10 @@ public final class LogMaintenance {
 
     /**
      * Copies batches that {@code nodeId} has listed, with one request. One that arrives incomplete is taken from any
-     * copy.
+     * copy. {@code sourceListener} gets the holders of each batch that is skipped because of their read error.
      */
-    CompletableFuture<Void> repairBatches(int nodeId, List<BatchHeader> batches) {
+    CompletableFuture<Void> repairBatches(
+            int nodeId, List<BatchHeader> batches, Consumer<UnreadableSources.Source> sourceListener) {
         ReadRequest.Builder request = ReadRequest.newBuilder().setPriority(Priority.REPAIR.name());
         for (BatchHeader batch : batches) {
             RecordLocation first = RecordLocation.getFirst(batch);
@@ -167,15 +170,16 @@ public final class LogMaintenance {
                     int startIndex = 0;
                     for (BatchHeader batch : batches) {
                         int endIndex = startIndex + batch.getRecordSizesCount();
-                        copies.add(
-                                storeRepairedBatch(batch, response.attachments().subList(startIndex, endIndex)));
+                        copies.add(storeRepairedBatch(
+                                batch, response.attachments().subList(startIndex, endIndex), sourceListener));
                         startIndex = endIndex;
                     }
                     return Futures.collectResults(copies).thenRun(() -> {});
                 });
     }
 
-    private CompletableFuture<Void> storeRepairedBatch(BatchHeader batch, List<byte[]> records) {
+    private CompletableFuture<Void> storeRepairedBatch(
+            BatchHeader batch, List<byte[]> records, Consumer<UnreadableSources.Source> sourceListener) {
         RecordLocation first = RecordLocation.getFirst(batch);
         if (IntStream.range(0, records.size())
                 .allMatch(index -> records.get(index).length == batch.getRecordSizes(index)
@@ -190,8 +194,44 @@ public final class LogMaintenance {
             }
             LOGGER.error(
                     "Cannot repair a record: {}", Futures.unwrapFailure(failure).getMessage());
-            return isFinished(batch) ? storeIncompleteBatch(batch) : CompletableFuture.completedFuture(null);
+            return storeOrSkipBatch(batch, failure, sourceListener);
         });
+    }
+
+    /**
+     * Handles a batch whose repair has ended with {@code failure}. The target of a move stores no zeros for a record
+     * that a source of the move cannot read, so that each pass finds the batch missing, also after a restart.
+     */
+    private CompletableFuture<Void> storeOrSkipBatch(
+            BatchHeader batch, Throwable failure, Consumer<UnreadableSources.Source> sourceListener) {
+        RecordLocation first = RecordLocation.getFirst(batch);
+        Copyset copyset = context.getMap().copysets().get(first.copysetId());
+        List<Integer> moveSourceIds =
+                copyset.isMoveTarget(context.getNodeId()) ? copyset.listPairSources(first.excludedSlot()) : List.of();
+        if (isFinished(batch) && moveSourceIds.isEmpty()) {
+            return storeIncompleteBatch(batch);
+        }
+        return listUnreadableHolders(batch).thenCompose(nodeIds -> {
+            if (isFinished(batch) && nodeIds.stream().noneMatch(moveSourceIds::contains)) {
+                return storeIncompleteBatch(batch);
+            }
+            if (nodeIds.isEmpty() && BodyUnreadableException.isUnreadable(failure)) {
+                throw new UnavailableException(
+                        "the read error in the batch at messageId=" + first.messageId() + " ended during its repair");
+            }
+            nodeIds.forEach(nodeId -> sourceListener.accept(new UnreadableSources.Source(
+                    nodeId, first.excludedSlot(), first.messageId().streamId())));
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
+    private CompletableFuture<List<Integer>> listUnreadableHolders(BatchHeader batch) {
+        return Futures.collectResults(IntStream.range(0, batch.getRecordSizesCount())
+                        .filter(index -> !Releases.isDead(batch, index))
+                        .mapToObj(RecordLocation.getFirst(batch)::addToSequence)
+                        .map(selector::listUnreadableHolders)
+                        .toList())
+                .thenApply(holders -> holders.stream().flatMap(List::stream).toList());
     }
 
     /**

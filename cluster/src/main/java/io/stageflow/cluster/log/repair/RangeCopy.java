@@ -9,11 +9,13 @@ import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.BlockDigest;
 import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.ListRequest;
+import io.stageflow.cluster.log.proto.ListResponse;
 import io.stageflow.cluster.log.proto.ReleaseEntry;
 import io.stageflow.cluster.log.store.BlockDigests;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogReplica;
 import io.stageflow.cluster.log.store.Releases;
+import io.stageflow.cluster.log.store.UnreadableSources;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.control.peer.PeerHealth;
 import java.time.Duration;
@@ -74,6 +76,7 @@ final class RangeCopy {
                 page.setEndKey(ByteString.copyFrom(BlockDigests.getEndKey(knownBlocks.getLast())));
             }
             return context.call(nodeId, LogMethods.LIST, page.build()).thenApply(response -> {
+                listingListener.accept(response);
                 List<BatchHeader> batches = response.getBatchesList();
                 boolean isFull = LogReplica.isFullPage(batches);
                 isAtEnd = !isFull && !hasLaterBlocks;
@@ -93,6 +96,8 @@ final class RangeCopy {
     private final int nodeId;
     private final boolean isRepair;
     private final BooleanSupplier isStopped;
+    private final Consumer<ListResponse> listingListener;
+    private final Consumer<UnreadableSources.Source> sourceListener;
     private final Cursor cursor;
     private final ArrayDeque<BatchHeader> missingBatches = new ArrayDeque<>();
     private final CompletableFuture<Void> done = new CompletableFuture<>();
@@ -108,12 +113,16 @@ final class RangeCopy {
             int nodeId,
             ListRequest range,
             boolean isRepair,
-            BooleanSupplier isStopped) {
+            BooleanSupplier isStopped,
+            Consumer<ListResponse> listingListener,
+            Consumer<UnreadableSources.Source> sourceListener) {
         this.context = context;
         this.maintenance = maintenance;
         this.nodeId = nodeId;
         this.isRepair = isRepair;
         this.isStopped = isStopped;
+        this.listingListener = listingListener;
+        this.sourceListener = sourceListener;
         this.cursor = new Cursor(range);
     }
 
@@ -248,7 +257,7 @@ final class RangeCopy {
         }
         long stepBytes = sizeBytes;
         long startNanos = context.getNanoTime();
-        return maintenance.repairBatches(nodeId, batches).thenRun(() -> {
+        return maintenance.repairBatches(nodeId, batches, sourceListener).thenRun(() -> {
             boolean isLate = context.getNanoTime() - startNanos > MAX_OVERLAPPING_STEP_DURATION.toNanos();
             stepLimit = Math.clamp(stepLimit + (isLate ? -1 : 1), 1, computeMaxStepCount());
             remainingBytes -= stepBytes;

@@ -41,6 +41,7 @@ import io.stageflow.cluster.log.store.LogStore;
 import io.stageflow.cluster.log.store.PeerTable;
 import io.stageflow.cluster.log.store.StreamTable;
 import io.stageflow.cluster.log.store.StreamTable.KnownStream;
+import io.stageflow.cluster.log.store.UnreadableSources;
 import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.rpc.Packet;
@@ -80,7 +81,14 @@ public final class ReplicatedLog implements MessageLog {
 
     public ReplicatedLog(NodeEnvironment environment, Rpc rpc, Membership membership) {
         LogStore store = new LogStore(environment);
-        context = new LogContext(environment, rpc, membership, store, new StreamTable(store), new PeerTable());
+        context = new LogContext(
+                environment,
+                rpc,
+                membership,
+                store,
+                new StreamTable(store),
+                new PeerTable(),
+                new UnreadableSources(environment.getNodeId()));
         self = context.peers().getPeer(environment.getNodeId());
         self.incarnation = membership.getIncarnation();
         recordPush = new RecordPush(environment, membership);
@@ -183,6 +191,11 @@ public final class ReplicatedLog implements MessageLog {
     /** Whether a read error may hide records of this node from its partners. */
     public boolean hasIndexGap() {
         return context.store().indexGaps.hasGap();
+    }
+
+    /** Returns the nodes on which a read error may hide records of the copyset that this node lacks. */
+    public List<Integer> listUnreadableSources(int copysetId) {
+        return context.unreadableSources().listNodeIds(context.getMap(), copysetId);
     }
 
     /** Whether this node has no slot, and has deleted every file that held a body. */

@@ -25,7 +25,8 @@ public record LogContext(
         Membership membership,
         LogStore store,
         StreamTable streams,
-        PeerTable peers) {
+        PeerTable peers,
+        UnreadableSources unreadableSources) {
     public int getNodeId() {
         return environment.getNodeId();
     }

@@ -152,8 +152,10 @@ public final class LogReplica {
         CompletableFuture<Void> fenced = request.getIsFenced()
                 ? context.streams().persistStream(stream)
                 : CompletableFuture.completedFuture(null);
+        boolean hasUnreadableSource = context.unreadableSources().mayHoldRecordsOf(context.getMap(), stream);
         return fenced.thenCompose(_ -> context.store().queryIndex(Priority.ACCEPTED, index -> {
-            response.setHasIndexGap(context.store().indexGaps.hasGap());
+            response.setHasIndexGap(
+                    hasUnreadableSource || context.store().indexGaps.hasGap());
             for (int copysetId : stream.copysetIds) {
                 for (int excludedSlot = 0; excludedSlot < Placement.COPYSET_SIZE; excludedSlot++) {
                     RecordLocation start = new RecordLocation(copysetId, excludedSlot, false, firstUnfinished);
@@ -290,10 +292,18 @@ public final class LogReplica {
 
     private CompletableFuture<ListResponse> listBatches(ListRequest request) {
         checkRequirement(request.getRequirement());
+        // Read before the index, since these conditions end after their batches are added.
+        ListResponse.Builder response = ListResponse.newBuilder()
+                .setHasIndexGap(context.store().indexGaps.hasGap());
+        context.unreadableSources()
+                .streamSources(context.getMap(), request.getRequirement().getCopysetId())
+                .forEach(source -> response.addUnreadableSourcesBuilder()
+                        .setNodeId(source.nodeId())
+                        .setExcludedSlot(source.excludedSlot()));
         return context.store().queryIndex(Priority.CATCH_UP, index -> {
             List<IndexedBatch> batches = index.listUnknownBatches(request, LIST_PAGE_SIZE);
-            return ListResponse.newBuilder()
-                    .addAllBatches(batches.stream().map(IndexedBatch::getHeader).toList())
+            return response.addAllBatches(
+                            batches.stream().map(IndexedBatch::getHeader).toList())
                     .build();
         });
     }
