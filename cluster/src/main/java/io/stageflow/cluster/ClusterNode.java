@@ -270,6 +270,9 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                             .map(Copyset::copysetId)
                             .filter(copysetId -> isRaftLogIntact && isCopysetIntact(copysetId))
                             .forEach(report::addIntactCopysetIds);
+                    map.listCopysets(environment.getNodeId())
+                            .forEach(copyset -> report.addAllUnreadableSourceNodeIds(
+                                    log.listUnreadableSources(copyset.copysetId())));
                     storeMonitor.describeProblem().ifPresent(report::setStoreProblem);
                     return report.build();
                 });

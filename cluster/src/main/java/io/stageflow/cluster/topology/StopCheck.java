@@ -5,6 +5,7 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.repair.PairVerifier;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.proto.StorageReport;
 import io.stageflow.cluster.membership.proto.StorageRequest;
@@ -126,9 +127,7 @@ public final class StopCheck {
     private static List<String> evaluateReports(
             ClusterMap map, int nodeId, boolean discardsDisk, Map<Integer, StorageReport> reports) {
         List<String> obstacles = new ArrayList<>();
-        if (discardsDisk
-                && reports.getOrDefault(nodeId, StorageReport.getDefaultInstance())
-                        .getHasIndexGap()) {
+        if (discardsDisk && mayHideBodies(map, nodeId, reports)) {
             obstacles.add("a read error on nodeId=" + nodeId + " may hide bodies that its partners lack");
         }
         if (reports.values().stream().anyMatch(report -> report.getMapEpoch() != map.epoch())) {
@@ -168,6 +167,16 @@ public final class StopCheck {
             }
         });
         return obstacles;
+    }
+
+    /** An intact partner that does not name {@code nodeId} copied all their shared batches before its index gap. */
+    private static boolean mayHideBodies(ClusterMap map, int nodeId, Map<Integer, StorageReport> reports) {
+        return reports.values().stream()
+                        .anyMatch(report ->
+                                report.getUnreadableSourceNodeIdsList().contains(nodeId))
+                || (map.formatVersion() < FormatVersions.FORMAT_2
+                        && reports.getOrDefault(nodeId, StorageReport.getDefaultInstance())
+                                .getHasIndexGap());
     }
 
     private static String describeMember(@Nullable StorageReport report) {

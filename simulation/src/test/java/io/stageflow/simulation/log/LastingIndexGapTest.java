@@ -33,10 +33,36 @@ class LastingIndexGapTest {
     }
 
     @Test
+    void checkStopAllowsTheReplacementOfTheDisk() {
+        assertDiskReplaceable();
+
+        cluster.machines.getMachine(1).wipeStorage();
+        cluster.assertReadable(cluster.awaitElements("a", 10));
+    }
+
+    @Test
+    void drainEnds() {
+        cluster.joinMachine();
+        cluster.runCall(node -> node.getAdministration().drainNode(1));
+
+        cluster.waitUntil(() -> cluster.machines.getNode(1).getLog().isEvacuated());
+
+        cluster.assertTwoCopies(cluster.awaitElements("a", 10));
+    }
+
+    @Test
     @ExpectedFailure(
             issue = "WZ1",
             message = "but was: [\"a read error on nodeId=1 may hide bodies that its partners lack\"]")
-    void checkStopAllowsTheReplacementOfTheDisk() {
+    void checkStopAllowsTheReplacementOfTheDiskAfterAPartnerRestarts() {
+        cluster.machines.getMachine(2).kill();
+        cluster.machines.startNodes();
+        cluster.awaitReady();
+
+        assertDiskReplaceable();
+    }
+
+    private void assertDiskReplaceable() {
         List<String> obstacles = cluster.runCall(node -> node.checkStop(1));
         for (int attemptIndex = 0; attemptIndex < 20 && !obstacles.isEmpty(); attemptIndex++) {
             cluster.simulation.advanceTime(Duration.ofSeconds(3));

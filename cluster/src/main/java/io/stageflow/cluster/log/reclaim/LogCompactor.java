@@ -8,6 +8,7 @@ import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogIndex;
 import io.stageflow.cluster.log.store.LogReplica;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
 import java.util.List;
@@ -71,6 +72,8 @@ public final class LogCompactor {
         Futures.handleResult(
                 context.environment(),
                 recoverHiddenBatches()
+                        .thenCompose(_ -> Futures.recoverFromOperatingError(
+                                context.store().indexGaps.persistAgesIfDue().thenRun(() -> {}), () -> {}))
                         .thenCompose(_ -> listStoredPairs())
                         .thenCompose(pairs -> Futures.runSequentially(
                                 context.environment(),
@@ -115,7 +118,9 @@ public final class LogCompactor {
         if (isEvacuated || map.holdsData(context.getNodeId())) {
             return CompletableFuture.completedFuture(null);
         }
-        if (context.store().listSegmentIds().stream().anyMatch(context.store().indexGaps::isRetained)) {
+        // From format 2, no move ends while an index gap of its source may hide a batch that the members lack.
+        if (map.formatVersion() < FormatVersions.FORMAT_2
+                && context.store().listSegmentIds().stream().anyMatch(context.store().indexGaps::isRetained)) {
             LOGGER.warn("This node has no slot, but keeps its segments because a read error may hide an only copy");
             return CompletableFuture.completedFuture(null);
         }

@@ -10,6 +10,8 @@ import io.stageflow.cluster.log.proto.ReleaseEntry;
 import io.stageflow.cluster.log.store.BatchFinder;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogIndex;
+import io.stageflow.cluster.log.store.Releases;
+import io.stageflow.cluster.log.store.StreamTable;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import java.util.ArrayList;
@@ -72,18 +74,21 @@ final class ReleaseQueue {
         }
         List<CompletableFuture<Boolean>> results = new ArrayList<>();
         for (ReleaseEntry entry : entries) {
-            QueuedRecord queued = queuedRecords.computeIfAbsent(
-                    RecordLocation.decode(entry.getLocation().toByteArray()),
-                    _ -> new QueuedRecord(new ArrayList<>(), context.getNanoTime(), new CompletableFuture<>()));
-            queued.releases().add(entry.getReleases());
-            queuedReleaseCount++;
-            results.add(queued.result());
+            results.add(queueRelease(RecordLocation.decode(entry.getLocation().toByteArray()), entry.getReleases()));
         }
         if (!isRunning) {
             isRunning = true;
             context.environment().getEventLoop().execute(this::runStep);
         }
         return Futures.collectResults(results);
+    }
+
+    private CompletableFuture<Boolean> queueRelease(RecordLocation location, RecordReleases releases) {
+        QueuedRecord queued = queuedRecords.computeIfAbsent(
+                location, _ -> new QueuedRecord(new ArrayList<>(), context.getNanoTime(), new CompletableFuture<>()));
+        queued.releases().add(releases);
+        queuedReleaseCount++;
+        return queued.result();
     }
 
     private void runStep() {
@@ -127,7 +132,13 @@ final class ReleaseQueue {
             BatchHeader batch = lookup.batches().get(location);
             boolean isRepaired = repairedCopysetIds.contains(location.copysetId());
             if (batch == null) {
-                queued.result().complete(isRepaired && !lookup.hasIndexGap() && !awaitedLocations.contains(location));
+                boolean isAbsenceFinal = isRepaired && !lookup.hasIndexGap() && !awaitedLocations.contains(location);
+                BatchHeader copy = lookup.batches().get(location.toCopy());
+                if (isAbsenceFinal && copy != null) {
+                    releaseCopy(copy, queued);
+                } else {
+                    queued.result().complete(isAbsenceFinal);
+                }
             } else {
                 updates.add(new RecordUpdate(location, batch, queued.releases(), isRepaired, queued.result()));
             }
@@ -136,6 +147,33 @@ final class ReleaseQueue {
             updates.forEach(update -> update.result().complete(false));
             runStep();
         });
+    }
+
+    /**
+     * Passes the releases of a missing {@code original} to the {@code copy} that a start has salvaged from its batch.
+     * No sweep would, because no batch header has them. A discard concerns only its own location.
+     */
+    private void releaseCopy(BatchHeader copy, QueuedRecord original) {
+        RecordLocation location = RecordLocation.getFirst(copy);
+        RecordReleases releases = Releases.mergeReleases(original.releases()).toBuilder()
+                .clearIsDiscarded()
+                .build();
+        StreamTable.KnownStream stream =
+                context.streams().findStream(location.messageId().streamId());
+        if (releases.equals(RecordReleases.getDefaultInstance())) {
+            original.result().complete(true);
+        } else if (copy.getPredecessorDistances(0) >= 0
+                && stream != null
+                && !stream.isClosed
+                && !stream.checkpoint.contains(location.messageId().sequence())) {
+            original.result().complete(false); // A takeover may need the copy.
+        } else {
+            Futures.handleResult(
+                    context.environment(),
+                    queueRelease(location, releases),
+                    original.result()::complete,
+                    _ -> original.result().complete(false));
+        }
     }
 
     private QueuedRecord removeRecord(RecordLocation location) {
@@ -155,13 +193,17 @@ final class ReleaseQueue {
         for (RecordLocation location : locations) {
             long earlierIndexBytes = finder.getReadBytes();
             IndexedBatch batch = finder.findBatch(location);
+            RecordLocation storedLocation = batch == null ? location.toCopy() : location;
+            if (!storedLocation.equals(location)) {
+                batch = finder.findBatch(storedLocation);
+            }
             if (recordBytes >= MAX_STEP_RECORD_BYTES
                     || (earlierIndexBytes >= MAX_STEP_INDEX_BYTES && finder.getReadBytes() > earlierIndexBytes)) {
                 break;
             }
             if (batch != null) {
-                batches.put(location, batch.getHeader());
-                recordBytes += batch.getHeader().getRecordSizes(location.getIndexIn(batch.getHeader()));
+                batches.put(storedLocation, batch.getHeader());
+                recordBytes += batch.getHeader().getRecordSizes(storedLocation.getIndexIn(batch.getHeader()));
             }
             locationCount++;
         }

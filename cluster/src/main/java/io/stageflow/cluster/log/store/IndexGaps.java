@@ -25,8 +25,11 @@ import java.util.concurrent.ConcurrentSkipListMap;
 public final class IndexGaps {
     private static final byte[] KEY_PREFIX = {RecordLocation.INDEX_PREFIX, 0x12};
 
-    /** Erasure deletes a segment with a gap once this fraction of its period has passed since the start. */
+    /** Erasure deletes a segment with a gap once the node has run for this fraction of its period with that gap. */
     private static final int RETENTION_DIVISOR = 6;
+
+    /** A crash loses at most about this fraction of the retention from the stored ages. */
+    private static final int AGE_FLUSH_DIVISOR = 1000;
 
     private final NodeEnvironment environment;
     private final SegmentFiles segments;
@@ -37,6 +40,11 @@ public final class IndexGaps {
 
     /** The list is empty if an earlier process found the gap. */
     private final Map<Long, List<MonitoredFile.FailedRead>> failedReadsBySegment = new ConcurrentSkipListMap<>();
+
+    /** How long earlier processes have run with each gap. The index stores that plus one. */
+    private final Map<Long, Long> initialAgeNanosBySegment = new ConcurrentSkipListMap<>();
+
+    private volatile long flushedUptimeNanos;
 
     IndexGaps(
             NodeEnvironment environment,
@@ -55,7 +63,9 @@ public final class IndexGaps {
     /** Adds the gaps that earlier processes have left. Blocks. */
     void loadGaps() {
         for (long segmentId : segments.copyKnownSegmentIds()) {
-            if (index.readNumber(createKey(segmentId)) != 0) {
+            long storedValue = index.readNumber(createKey(segmentId));
+            if (storedValue != 0) {
+                initialAgeNanosBySegment.put(segmentId, storedValue - 1);
                 failedReadsBySegment.putIfAbsent(segmentId, List.of());
             }
         }
@@ -63,7 +73,7 @@ public final class IndexGaps {
 
     /** Must precede any index update that moves the position beyond the segment. Blocks. */
     void addGap(long segmentId, List<MonitoredFile.FailedRead> failedReads) {
-        index.writeNumber(createKey(segmentId), 1);
+        index.writeNumber(createKey(segmentId), Math.max(1, index.readNumber(createKey(segmentId))));
         failedReadsBySegment.put(segmentId, failedReads);
     }
 
@@ -81,12 +91,41 @@ public final class IndexGaps {
 
     /** Whether compaction must keep the segment, because its hidden entries may still become readable. */
     public boolean isRetained(long segmentId) {
-        return failedReadsBySegment.containsKey(segmentId)
-                && environment.getEventLoop().getNanoTime() - startNanos
-                        < environment
-                                .getErasurePeriod()
-                                .dividedBy(RETENTION_DIVISOR)
-                                .toNanos();
+        return failedReadsBySegment.containsKey(segmentId) && getAgeNanos(segmentId) < getRetentionNanos();
+    }
+
+    /**
+     * Makes the ages of the gaps durable, so that a restart does not begin their retention again. Must not run
+     * concurrently with a compaction.
+     */
+    public CompletableFuture<?> persistAgesIfDue() {
+        if (getUptimeNanos() - flushedUptimeNanos < getRetentionNanos() / AGE_FLUSH_DIVISOR || !hasGap()) {
+            return CompletableFuture.allOf();
+        }
+        flushedUptimeNanos = getUptimeNanos();
+        return readExecutor.submit(Priority.REPAIR, () -> {
+            writeAges();
+            environment.getKeyValueStore().flush();
+            return true;
+        });
+    }
+
+    private void writeAges() {
+        failedReadsBySegment
+                .keySet()
+                .forEach(segmentId -> index.writeNumber(createKey(segmentId), getAgeNanos(segmentId) + 1));
+    }
+
+    private long getAgeNanos(long segmentId) {
+        return initialAgeNanosBySegment.getOrDefault(segmentId, 0L) + getUptimeNanos();
+    }
+
+    private long getUptimeNanos() {
+        return environment.getEventLoop().getNanoTime() - startNanos;
+    }
+
+    private long getRetentionNanos() {
+        return environment.getErasurePeriod().dividedBy(RETENTION_DIVISOR).toNanos();
     }
 
     /** Indexes and returns the batches that have become readable. Must not run concurrently with a compaction. */
