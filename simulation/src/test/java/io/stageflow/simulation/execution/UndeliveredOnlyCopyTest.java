@@ -3,6 +3,7 @@ package io.stageflow.simulation.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.log.StreamGaps;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.simulation.SimulatedMachine;
 import java.nio.ByteBuffer;
@@ -44,6 +45,25 @@ class UndeliveredOnlyCopyTest {
         holder.start();
 
         assertDelivered();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestIsListedWhileTheErrorLasts(boolean hasIndexGap) {
+        SimulatedMachine<ClusterNode<Integer>> holder = startReadError(hasIndexGap);
+
+        assertThat(listLostRanges())
+                .singleElement()
+                .matches(gaps ->
+                        gaps.sequences().contains(1) && !gaps.sequences().contains(2));
+
+        holder.getDisk().endReadErrors();
+        assertDelivered();
+        assertThat(listLostRanges()).isEmpty();
+    }
+
+    private List<StreamGaps> listLostRanges() {
+        return cluster.simulation.awaitResult(cluster.startCall(0, ClusterNode::listStreamGaps));
     }
 
     private void assertDelivered() {

@@ -10,6 +10,7 @@ import io.stageflow.cluster.log.append.PairAppender;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.InventoryRequest;
 import io.stageflow.cluster.log.proto.InventoryResponse;
+import io.stageflow.cluster.log.proto.StreamExchange;
 import io.stageflow.cluster.log.proto.WindowRequest;
 import io.stageflow.cluster.log.proto.WindowResponse;
 import io.stageflow.cluster.log.read.CopyFinder;
@@ -300,7 +301,8 @@ public final class LogInventory {
 
     /**
      * Lists the unfinished sequences of the closed streams that lost a pair. Sealing has finished each record that had
-     * a copy. Fails unless every node answers and has seen those streams closed.
+     * a copy. Adds the records whose takeover awaits the end of a read error. Fails unless every node answers and has
+     * seen those streams closed.
      */
     public CompletableFuture<List<StreamGaps>> listGaps() {
         return callEveryNode(
@@ -309,14 +311,26 @@ public final class LogInventory {
                     responses
                             .values()
                             .forEach(response -> response.getStreamsList().forEach(context.streams()::mergeState));
-                    return context.streams().listStreams(stream -> stream.hasLostPair && stream.isClosed).stream()
-                            .map(stream -> {
-                                SequenceSet unfinished = SequenceSets.computeDifference(
-                                        SequenceSets.createRange(1, Long.MAX_VALUE), stream.checkpoint);
-                                return new StreamGaps(stream.streamId, unfinished, stream.lastAppendEpochMillis);
-                            })
+                    Stream<StreamGaps> lostPairGaps =
+                            context.streams().listStreams(stream -> stream.hasLostPair && stream.isClosed).stream()
+                                    .map(stream -> {
+                                        SequenceSet unfinished = SequenceSets.computeDifference(
+                                                SequenceSets.createRange(1, Long.MAX_VALUE), stream.checkpoint);
+                                        return new StreamGaps(
+                                                stream.streamId, unfinished, stream.lastAppendEpochMillis);
+                                    });
+                    return Stream.concat(lostPairGaps, streamUnreadableRecords(responses.values()))
                             .toList();
                 });
+    }
+
+    private static Stream<StreamGaps> streamUnreadableRecords(Collection<StreamExchange> responses) {
+        Map<StreamId, SequenceSet> sequencesByStream = new TreeMap<>();
+        responses.forEach(response -> response.getUnreadableRecordsList()
+                .forEach(record -> sequencesByStream
+                        .computeIfAbsent(new StreamId(record.getNodeId(), record.getEpoch()), _ -> new SequenceSet())
+                        .add(record.getSequence())));
+        return sequencesByStream.entrySet().stream().map(entry -> new StreamGaps(entry.getKey(), entry.getValue(), 0));
     }
 
     /** A slot move shifts records between nodes, so listings from different map epochs can miss a record. */

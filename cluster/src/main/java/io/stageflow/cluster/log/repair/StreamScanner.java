@@ -21,6 +21,7 @@ import io.stageflow.cluster.log.store.Releases;
 import io.stageflow.cluster.log.store.StreamTable.KnownStream;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
@@ -51,6 +52,10 @@ public final class StreamScanner implements StreamRecovery {
     private final StreamOpener opener;
     private final ReleaseSender releases;
     private final Map<RecordLocation, Long> lossNanosByLocation = new HashMap<>();
+
+    /** The records at which a read error has stopped a takeover on this node. Some may have finished since. */
+    private final Set<MessageId> unreadableMessageIds = new LinkedHashSet<>();
+
     private List<Integer> partnerIds;
 
     public StreamScanner(
@@ -125,7 +130,8 @@ public final class StreamScanner implements StreamRecovery {
     }
 
     /**
-     * Returns the closed streams that lost a pair. Fails while this node waits for another such stream to be sealed.
+     * Returns the unreadable undelivered records, and the closed streams that lost a pair. Fails while this node waits
+     * for another such stream to be sealed.
      */
     public StreamExchange listLostPairStreams() {
         StreamExchange.Builder response = StreamExchange.newBuilder();
@@ -137,7 +143,23 @@ public final class StreamScanner implements StreamRecovery {
                 throw new UnavailableException("streamId=" + stream.streamId + " is not sealed yet");
             }
         }
+        unreadableMessageIds.removeIf(this::isFinished);
+        unreadableMessageIds.forEach(messageId -> response.addUnreadableRecordsBuilder()
+                .setNodeId(messageId.streamId().nodeId())
+                .setEpoch(messageId.streamId().epoch())
+                .setSequence(messageId.sequence()));
         return response.build();
+    }
+
+    private void addUnreadableRecord(MessageId messageId) {
+        if (unreadableMessageIds.add(messageId)) {
+            unreadableMessageIds.removeIf(this::isFinished);
+        }
+    }
+
+    private boolean isFinished(MessageId messageId) {
+        KnownStream stream = context.streams().getStream(messageId.streamId());
+        return stream.isClosed || stream.checkpoint.contains(messageId.sequence());
     }
 
     /** Only a writer with an open stream has heard of all its earlier streams. */
@@ -283,12 +305,13 @@ public final class StreamScanner implements StreamRecovery {
     }
 
     /** Fails if a record that the writer knew to be durable is neither finished nor in {@code foundSequences}. */
-    private static void requireDurableRecords(KnownStream stream, Set<Long> foundSequences) {
+    private void requireDurableRecords(KnownStream stream, Set<Long> foundSequences) {
         SequenceSet knownSequences = stream.checkpoint.copy();
         foundSequences.forEach(knownSequences::add);
         long sequence = knownSequences.findNextAbsent(1);
         if (!stream.isClosed && !stream.hasLostPair && stream.durableSequences.contains(sequence)) {
             MessageId messageId = new MessageId(stream.streamId, sequence);
+            addUnreadableRecord(messageId);
             LOGGER.warn("The takeover awaits messageId={}, which a read error may have hidden", messageId);
             throw new UnavailableException("a read error may have hidden messageId=" + messageId);
         }
@@ -365,6 +388,11 @@ public final class StreamScanner implements StreamRecovery {
             releases.registerCopies(getMessageId(), List.copyOf(foundLocations));
             return selector.readRecord(bestLocation, Priority.ACCEPTED)
                     .whenComplete((_, failure) -> {
+                        if (failure == null) {
+                            unreadableMessageIds.remove(getMessageId());
+                        } else if (BodyUnreadableException.isUnreadable(failure)) {
+                            addUnreadableRecord(getMessageId());
+                        }
                         if (failure != null && Futures.unwrapFailure(failure) instanceof RecordLostException) {
                             recordLoss();
                         } else {
