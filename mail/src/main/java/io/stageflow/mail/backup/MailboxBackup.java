@@ -192,7 +192,9 @@ record MailboxBackup(StoredMailClient client, TransferJobs jobs, MailboxFiles ta
     private static MailboxImage addExtents(MailboxImage listing, PackWriter packs) {
         MailboxImage.Builder image = listing.toBuilder().clearFolders();
         for (FolderImage folder : listing.getFoldersList()) {
-            FolderImage.Builder copy = image.addFoldersBuilder().setSummary(folder.getSummary());
+            FolderImage.Builder copy = image.addFoldersBuilder()
+                    .setSummary(folder.getSummary())
+                    .addAllAbsentSourceUids(folder.getAbsentSourceUidsList());
             for (MessageImage message : folder.getMessagesList()) {
                 PackExtent extent = packs.findExtent(message.getContent());
                 if (extent != null) {

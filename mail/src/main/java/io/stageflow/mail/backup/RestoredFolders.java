@@ -11,6 +11,13 @@ import java.util.Optional;
 
 /** What earlier runs of a restore have left in a mailbox, whose folders are those of {@code summary}. */
 record RestoredFolders(StoredMailClient client, MailboxImage summary) {
+    boolean hasFolderOfSnapshot(String snapshotId) {
+        return summary.getFoldersList().stream()
+                .map(FolderImage::getSummary)
+                .anyMatch(folder -> folder.getRestoredSourceName().startsWith(snapshotId + "/")
+                        || folder.getImportProgress().getSourceId().equals(snapshotId));
+    }
+
     /** Returns the folder that an earlier run began, whatever its name is now, or else the one of {@code name}. */
     Optional<FolderSummary> findFolder(String sourceName, String name) {
         List<FolderSummary> folders =

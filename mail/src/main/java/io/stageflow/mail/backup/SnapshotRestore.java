@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderImage;
 import io.stageflow.mail.proto.FolderSummary;
 import io.stageflow.mail.proto.ImportProgress;
@@ -126,6 +127,9 @@ public record SnapshotRestore(
         Set<ByteString> intactPacks = files.findIntactPacks(image, /* readsContent= */ true);
         RestoredFolders earlierFolders = new RestoredFolders(client, client.summarizeMailbox(targetMailbox));
         String snapshotId = DigestUtils.sha256Hex(backupId + image.getMailbox()).substring(0, 16);
+        if (namePrefix.isEmpty() && !earlierFolders.hasFolderOfSnapshot(snapshotId)) {
+            removeDefaultSubscriptions(image, targetMailbox);
+        }
         for (FolderImage folder : image.getFoldersList()) {
             FolderSummary summary = folder.getSummary();
             String description = "mailbox=%s folder=%s".formatted(image.getMailbox(), summary.getName());
@@ -154,6 +158,7 @@ public record SnapshotRestore(
             }
             // A repeated import continues in the live folder, not in its copy.
             batch.getFolderBuilder()
+                    .addAllAbsentSourceUids(namePrefix.isEmpty() ? folder.getAbsentSourceUidsList() : List.of())
                     .setSummary(
                             namePrefix.isEmpty()
                                     ? target
@@ -187,12 +192,26 @@ public record SnapshotRestore(
                 SubscriptionImage.newBuilder()
                         .setMailbox(targetMailbox)
                         .setNamePrefix(namePrefix)
+                        .setKeepsDefaultSubscriptions(true)
                         .addAllSubscriptions(image.getSubscriptionsList().stream()
                                 .map(namePrefix::concat)
                                 .map(Folders::shortenName)
                                 .toList())
                         .addAllDeletedImports(namePrefix.isEmpty() ? image.getDeletedImportsList() : List.of())
                         .build());
+    }
+
+    /** Removes those that {@code image} lacks. It precedes the first folder, so that no later run repeats it. */
+    private void removeDefaultSubscriptions(MailboxImage image, String targetMailbox) {
+        List<String> names = new ArrayList<>(Folders.listSubscriptions(FolderCatalog.getDefaultInstance()));
+        if (names.retainAll(image.getSubscriptionsList())) {
+            client.sendMessage(
+                    "/restore/subscriptions",
+                    SubscriptionImage.newBuilder()
+                            .setMailbox(targetMailbox)
+                            .addAllSubscriptions(names)
+                            .build());
+        }
     }
 
     /** The first batch is empty, and returns the progress of earlier runs, as this method does. */

@@ -12,6 +12,7 @@ import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.mailbox.AbsentSourceUids;
 import io.stageflow.mail.mailbox.FolderGuid;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.ImportRecords;
@@ -127,6 +128,13 @@ public record MailboxInventory(
         int folderId = request.getFolder().getFolderId();
         FolderImage.Builder page = FolderImage.newBuilder();
         try {
+            long lastSourceUid = request.getFolder().getImportProgress().getLastSourceUid();
+            if (request.getPreviousUid() == 0 && lastSourceUid > 0) {
+                page.addAllAbsentSourceUids(SequenceSets.computeIntersection(
+                                AbsentSourceUids.fetchUids(client, folderId),
+                                SequenceSets.createRange(1, lastSourceUid + 1))
+                        .toDeltas());
+            }
             SequenceSet uids = SequenceSets.computeIntersection(
                     client.readUids(folderId),
                     SequenceSets.createRange(

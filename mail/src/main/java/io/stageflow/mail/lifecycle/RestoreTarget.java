@@ -184,7 +184,8 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
         // Other names are subscriptions that a client has added since an earlier run.
         Folders.listSubscriptions(FolderCatalog.getDefaultInstance()).stream()
                 .filter(currentNames::contains)
-                .filter(name -> name.startsWith(image.getNamePrefix())
+                .filter(name -> !image.getKeepsDefaultSubscriptions()
+                        && name.startsWith(image.getNamePrefix())
                         && !image.getSubscriptionsList().contains(name))
                 .forEach(name ->
                         client.executeCommand(MailboxCommand.newBuilder().setUnsubscribe(name)));
@@ -232,7 +233,8 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
                 MailboxCommand.Builder replacement = ImportRecords.createReplacement(
                         folderId,
                         state,
-                        summary.hasImportProgress() ? summary.getImportProgress() : ImportRecords.getProgress(state));
+                        summary.hasImportProgress() ? summary.getImportProgress() : ImportRecords.getProgress(state),
+                        batch.getFolder().getAbsentSourceUidsList());
                 replacement
                         .getReplaceProgressBuilder()
                         .setRestoredSourceName(state.getSourceName())

@@ -3,6 +3,7 @@ package io.stageflow.mail.mailbox;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.FolderChange;
 import io.stageflow.mail.proto.MailboxCommand;
@@ -240,10 +241,16 @@ final class FolderWriter extends FolderReader {
         skippedUids.addRange(folder.getLastSourceUid() + 1, batch.getPreviousSourceUid() + 1);
         for (MailboxCommand.Append append : batch.getMessagesList()) {
             long sourceUid = append.getMessage().getUid();
+            // A replay lacks the command that expunged the earlier message of a reappeared UID.
+            boolean hasReappeared = hasImportRecords
+                    && batch.getHasReappearedUids()
+                    && (AbsentSourceUids.removeUid(state, folderId, sourceUid)
+                            || startReplayCount != state.getReplayCount());
             if (sourceUid > folder.getLastSourceUid()) {
+                recordSourceGap(batch, sourceUid);
                 advanceSourceUid(sourceUid);
                 skipUids(sourceUid - 1);
-            } else if (skippedUids.contains(sourceUid)) {
+            } else if (hasReappeared || skippedUids.contains(sourceUid)) {
                 skippedUids.removeRange(batch.getPreviousSourceUid() + 1, sourceUid + 1);
                 skipReplayGap();
                 replaceSourceUidValidity();
@@ -260,9 +267,24 @@ final class FolderWriter extends FolderReader {
         }
         folder.clearSkippedSourceUids().addAllSkippedSourceUids(skippedUids.toDeltas());
         if (batch.getLastSourceUid() > folder.getLastSourceUid()) {
+            recordSourceGap(batch, batch.getLastSourceUid() + 1);
             advanceSourceUid(batch.getLastSourceUid());
             skipUids(batch.getLastSourceUid());
         }
+    }
+
+    /** Records that the source has no message between the previous one of {@code batch} and {@code endUid}. */
+    private void recordSourceGap(MailboxCommand.Import batch, long endUid) {
+        long startUid = Math.max(folder.getLastSourceUid(), batch.getPreviousSourceUid()) + 1;
+        if (startUid < endUid && !batch.getIsRestore()) {
+            AbsentSourceUids.addUids(state, folderId, SequenceSets.createRange(startUid, endUid));
+        }
+    }
+
+    void replaceProgress(MailboxCommand.ProgressReplacement replacement) {
+        ImportRecords.replaceProgress(state, folder, replacement);
+        deleteEntries(MailboxLayout.ABSENT_SOURCE_UIDS);
+        AbsentSourceUids.addUids(state, folderId, SequenceSet.fromDeltas(replacement.getAbsentSourceUidsList()));
     }
 
     /** An import can omit a replay's gap only for UIDs that it had reserved before that replay. */
@@ -358,6 +380,7 @@ final class FolderWriter extends FolderReader {
         }
         deleteEntries(
                 MailboxLayout.FOLDER,
+                MailboxLayout.ABSENT_SOURCE_UIDS,
                 MailboxLayout.EXPUNGED,
                 MailboxLayout.CHANGE,
                 MailboxLayout.SEQUENCES,

@@ -19,6 +19,9 @@ import java.util.List;
 public final class ImportRecords {
     private static final int FIRST_STAGE_VERSION = 3;
 
+    /** Two per range. They add up to less than 2^32, so they take less than the 1 MiB of a replicated operation. */
+    private static final int MAX_DELTA_COUNT = 300_000;
+
     private ImportRecords() {}
 
     public static ImportProgress getProgress(FolderStateOrBuilder folder) {
@@ -39,6 +42,15 @@ public final class ImportRecords {
                 .setReplaceProgress(MailboxCommand.ProgressReplacement.newBuilder()
                         .setExpected(getProgress(expected))
                         .setProgress(progress));
+    }
+
+    /** Also sets the folder's {@link AbsentSourceUids}, as far as one command can hold {@code absentUidDeltas}. */
+    public static MailboxCommand.Builder createReplacement(
+            int folderId, FolderState expected, ImportProgress progress, List<Long> absentUidDeltas) {
+        MailboxCommand.Builder command = createReplacement(folderId, expected, progress);
+        command.getReplaceProgressBuilder()
+                .addAllAbsentSourceUids(absentUidDeltas.subList(0, Math.min(absentUidDeltas.size(), MAX_DELTA_COUNT)));
+        return command;
     }
 
     /** Returns the query for the catalog and the progress of deleted folders. */

@@ -19,6 +19,8 @@ enum MailboxLayout {
     RETIRED_UID_VALIDITY('V'),
     /** The ImportProgress of a deleted folder, by its source name. */
     DELETED_IMPORT('I'),
+    /** A FolderChange whose expunged UIDs are {@link AbsentSourceUids}, by block number. */
+    ABSENT_SOURCE_UIDS('A'),
     /** A FolderState. INBOX and Junk have none until they are used. */
     FOLDER('F'),
     /** A StoredMessage that has no {@link #DELIVERY} entry, by UID. */

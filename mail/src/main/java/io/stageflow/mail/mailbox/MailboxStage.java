@@ -9,6 +9,7 @@ import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
+import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.mailbox.CatalogStore.NameRange;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.FlagSet;
@@ -138,7 +139,12 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         FolderReader reader = new FolderReader(state, query.getFolderId(), NO_SUCH_FOLDER);
         reader.describeFolder(reply.setLacksUidValidity(reader.lacksUidValidity));
         switch (query.getSubjectCase()) {
-            case STATE -> {}
+            case STATE -> {
+                if (query.getIncludesAbsentSourceUids()) {
+                    reply.addAllAbsentSourceUids(AbsentSourceUids.readUids(state, query.getFolderId())
+                            .toDeltas());
+                }
+            }
             case WATCHED_STATE -> reply.clearReplayCount();
             case SNAPSHOT -> reader.readSnapshot(reply);
             case SELECTION -> reader.readSelection(reply);
@@ -182,16 +188,21 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             case COPY_TO_FOLDER_ID, MOVE_TO_FOLDER_ID ->
                 new MessageCopies(state).transferMessages(writer, messages, command, reply);
             case EXPUNGE_IF_DELETED -> {
+                SequenceSet sourceUids = new SequenceSet();
                 for (StoredMessage message : messages) {
                     if (!command.getExpungeIfDeleted() || SystemFlag.DELETED.isSetOn(message)) {
                         new MessageCopies(state).expungeMessage(writer, message);
+                        if (command.getIsFromImport()) {
+                            sourceUids.add(message.getSourceUid());
+                        }
                     }
                 }
+                AbsentSourceUids.addUids(state, command.getFolderId(), sourceUids);
             }
             case ABORT_COPY -> new MessageCopies(state).abortCopy(writer, command.getAbortCopy(), reply);
             case PREPARE_UID_BASE, COMMIT_UID_BASE -> UidRenumbering.applyCommand(state, writer, command);
             case UID_VALIDITY_FLOOR -> UidValidityFloor.applyCommand(state, writer, command.getUidValidityFloor());
-            case REPLACE_PROGRESS -> ImportRecords.replaceProgress(state, writer.folder, command.getReplaceProgress());
+            case REPLACE_PROGRESS -> writer.replaceProgress(command.getReplaceProgress());
             case CLAIM_RECENT_UP_TO_UID ->
                 writer.folder.setLastClaimedUid(
                         Math.max(writer.folder.getLastClaimedUid(), command.getClaimRecentUpToUid()));

@@ -23,12 +23,13 @@ record MessageCopies(KeyedState state) {
         if (isCopyBatch) {
             checkCopyBatch(target, messages, command);
         }
+        boolean keepsSourceUids = command.getIsFromImport() && ImportRecords.isInEffect(state);
         List<StoredMessage> copies = messages.stream()
                 .map(message -> message.toBuilder()
                         .clearUid()
                         .clearAppendId()
                         .clearChangeNumber()
-                        .clearSourceUid()
+                        .setSourceUid(keepsSourceUids ? message.getSourceUid() : 0)
                         .setKeywordMask(
                                 target.defineKeywords(Keywords.listKeywords(source.folder, message.getKeywordMask())))
                         .build())

@@ -1,5 +1,6 @@
 package io.stageflow.mail.maildir;
 
+import io.stageflow.mail.mailbox.AbsentSourceUids;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.ImportRecords;
 import io.stageflow.mail.mailbox.MailboxClient;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -65,7 +67,8 @@ final class ImportTargets {
      * Returns the folder that has imported from {@code source} under an earlier name. It takes the new name unless a
      * client has chosen another one. Only a GUID identifies a folder: several can have one UIDVALIDITY.
      */
-    Optional<FolderEntry> followSourceRename(ImportProgress source, String guid) throws IOException {
+    Optional<FolderEntry> followSourceRename(ImportProgress source, String guid, Consumer<String> onWarning)
+            throws IOException {
         for (Map.Entry<FolderEntry, ImportProgress> entry : progressByFolder.entrySet()) {
             FolderEntry folder = entry.getKey();
             if (!containsGuid(entry.getValue(), guid)
@@ -78,22 +81,60 @@ final class ImportTargets {
             }
             if (idsWithOtherNames.contains(folder.getFolderId())
                     || folder.equals(Folders.INBOX)
-                    || client.findFolder(source.getSourceName()).isPresent()) {
+                    || folder.getName().equals(source.getSourceName())) {
                 return Optional.of(folder);
             }
+            String newName = resolveNameConflict(source, onWarning);
             MailboxCommand.Rename.Builder rename = MailboxCommand.Rename.newBuilder()
                     .setName(folder.getName())
-                    .setNewName(source.getSourceName())
-                    .setExcludesDescendants(hasUnmovedDescendant(folder));
+                    .setNewName(newName)
+                    .setExcludesDescendants(!newName.equals(source.getSourceName()) || hasUnmovedDescendant(folder));
             if (!tryRename(rename) && !tryRename(rename.setExcludesDescendants(true))) {
                 // Before stage version 3, a rename always includes the descendants.
                 return Optional.of(folder);
             }
             readProgress();
-            return Optional.of(
-                    folder.toBuilder().setName(source.getSourceName()).build());
+            return Optional.of(folder.toBuilder().setName(newName).build());
         }
         return Optional.empty();
+    }
+
+    /**
+     * Returns an unused name for the renamed {@code source}, whose former name may have a retention period. An imported
+     * folder whose source has left the name releases it. If another folder has it, the result has a suffix.
+     */
+    private String resolveNameConflict(ImportProgress source, Consumer<String> onWarning) {
+        String name = source.getSourceName();
+        FolderEntry conflictingFolder = client.findFolder(name).orElse(null);
+        if (conflictingFolder == null) {
+            return name;
+        }
+        ImportProgress progress = progressByFolder.get(conflictingFolder);
+        if (progress != null
+                && !idsWithOtherNames.contains(conflictingFolder.getFolderId())
+                && !List.of(Folders.INBOX, Folders.JUNK).contains(conflictingFolder)) {
+            String unusedName = findUnusedName(name, progress.getSourceUidValidity());
+            if (tryRename(MailboxCommand.Rename.newBuilder()
+                    .setName(name)
+                    .setNewName(unusedName)
+                    .setExcludesDescendants(true))) {
+                onWarning.accept(
+                        "folder=%s was renamed to folder=%s, because another folder of the Maildir has taken its name."
+                                .formatted(name, unusedName));
+                readProgress();
+                return name;
+            }
+        }
+        return findUnusedName(name, source.getSourceUidValidity());
+    }
+
+    private String findUnusedName(String name, long firstSuffix) {
+        for (long suffix = firstSuffix; ; suffix++) {
+            String candidate = Folders.shortenName(name + "-" + suffix);
+            if (client.findFolder(candidate).isEmpty()) {
+                return candidate;
+            }
+        }
     }
 
     private boolean hasUnmovedDescendant(FolderEntry parent) {
@@ -123,8 +164,9 @@ final class ImportTargets {
         int junkId = Folders.JUNK.getFolderId();
         FolderState junk = client.peekState(junkId).getState();
         ImportProgress progress = ImportRecords.getProgress(junk);
+        List<Long> absentUidDeltas = AbsentSourceUids.fetchUids(client, junkId).toDeltas();
         // Fails before any change if the stage version cannot replace a progress.
-        client.executeCommand(ImportRecords.createReplacement(junkId, junk, progress));
+        client.executeCommand(ImportRecords.createReplacement(junkId, junk, progress, absentUidDeltas));
         if (client.findFolder(name).isEmpty()) {
             client.executeCommand(MailboxCommand.newBuilder().setCreateFolder(name));
         }
@@ -142,7 +184,7 @@ final class ImportTargets {
                         .addAllUids(uids)
                         .setMoveToFolderId(targetId)));
         client.executeCommand(ImportRecords.createReplacement(
-                targetId, target, progress.toBuilder().setSourceName(name).build()));
+                targetId, target, progress.toBuilder().setSourceName(name).build(), absentUidDeltas));
         client.executeCommand(ImportRecords.createReplacement(junkId, junk, ImportProgress.getDefaultInstance()));
         readProgress();
         return FolderEntry.newBuilder().setName(name).setFolderId(targetId).build();

@@ -3,7 +3,10 @@ package io.stageflow.mail.maildir;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.Upload;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.MailGraph;
+import io.stageflow.mail.mailbox.AbsentSourceUids;
 import io.stageflow.mail.mailbox.FolderGuid;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.ImportRecords;
@@ -185,6 +188,9 @@ public final class MaildirImporter {
         }
         MailboxCommand.Import.Builder action = command.getImportMessagesBuilder();
         boolean isResumed = action.getPreviousSourceUid() > 0;
+        if (isResumed && !importReappearedMessages(source, command.build())) {
+            return false;
+        }
         boolean isComplete = source.visitMessages(action.getPreviousSourceUid(), (uid, file) -> {
             if (file == null) {
                 // The later messages must wait, because UIDs ascend.
@@ -206,6 +212,32 @@ public final class MaildirImporter {
         }
         if (isResumed) {
             run.resumedFolderIds.put(folder, command.getFolderId());
+        }
+        return isComplete;
+    }
+
+    /** Imports the files that {@link AbsentSourceUids} now have. Returns false if the call must end. */
+    private boolean importReappearedMessages(SourceFolder source, MailboxCommand template)
+            throws IOException, InterruptedException {
+        SequenceSet absentUids = AbsentSourceUids.fetchUids(client, template.getFolderId());
+        SequenceSet uploadedUids = new SequenceSet();
+        boolean isComplete = source.visitSelectedMessages(absentUids, (uid, file) -> {
+            if (file == null) {
+                return true;
+            }
+            MailboxCommand.Builder command = template.toBuilder();
+            command.getImportMessagesBuilder().setHasReappearedUids(true).setPreviousSourceUid(uid - 1);
+            uploadedUids.add(uid);
+            return commitFile(command, uid, file, source.parseFlags(uid, file));
+        });
+        session.awaitCommits();
+        if (isComplete && !uploadedUids.isEmpty()) {
+            SequenceSet rejectedUids = SequenceSets.computeIntersection(
+                    uploadedUids, AbsentSourceUids.fetchUids(client, template.getFolderId()));
+            if (!rejectedUids.isEmpty()) {
+                throw new IOException("the message of uid=%d was rejected. The limit is %d keywords per folder."
+                        .formatted(rejectedUids.getRange(0).start(), Keywords.MAX_COUNT));
+            }
         }
         return isComplete;
     }
@@ -247,7 +279,7 @@ public final class MaildirImporter {
                 return Optional.empty();
             }
         } else if (earlierTarget.isEmpty()) {
-            earlierTarget = targets.followSourceRename(source, guid);
+            earlierTarget = targets.followSourceRename(source, guid, warnings::add);
         }
         String targetName = earlierTarget.map(FolderEntry::getName).orElse(name);
         if (!targetName.equals(name)) {

@@ -76,6 +76,19 @@ final class SourceFolder {
         return true;
     }
 
+    /** Visits the messages of {@code uids} in order, whether expunged or not. Returns false if the visitor did. */
+    boolean visitSelectedMessages(SequenceSet uids, MessageVisitor visitor) throws IOException, InterruptedException {
+        try (Stream<UidList.Entry> stream = uidList.streamEntries()) {
+            for (Iterator<UidList.Entry> entries = stream.iterator(); entries.hasNext(); ) {
+                UidList.Entry entry = entries.next();
+                if (uids.contains(entry.uid()) && !visitor.visitMessage(entry.uid(), findFile(entry.baseName()))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
     /** Fails if a complete pass has left out a file. */
     void requireAllListed() throws IOException {
         AtomicLong fileCount = new AtomicLong();

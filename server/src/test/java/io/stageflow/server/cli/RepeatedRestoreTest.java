@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.server.config.PrivateFiles;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ class RepeatedRestoreTest {
 
     private static ProductionCluster cluster;
     private static Path snapshot;
+    private static long recreatedUidValidity;
 
     @BeforeAll
     static void restoreCluster() throws Exception {
@@ -39,9 +41,15 @@ class RepeatedRestoreTest {
             original.runImap("bob", "APPEND INBOX {1+}\r\nb");
             original.runImap("cy", "CREATE " + LONG_NAME, "APPEND " + LONG_NAME + " {1+}\r\nc");
             original.runImap("dee", "APPEND INBOX {1+}\r\nd", "CREATE Work", "APPEND Work {1+}\r\nw");
+            writeSingleUidMaildir(oldDirectory, /* hasMessage= */ false);
+            original.runCommand("mailbox import gus@example.test gus").assertResult(0, "0 messages");
+            original.runImap("cy", "UNSUBSCRIBE Junk");
+            original.runImap("fay", "CREATE Trash");
             snapshot = Path.of(original.runCommand("backup " + directory.resolve("backup"))
                     .output()
                     .replaceFirst("(?s):.*", ""));
+            original.runImap("fay", "DELETE Trash", "CREATE Trash");
+            recreatedUidValidity = readTrashUidValidity(original);
         }
         cluster = startCluster(directory.resolve("new"));
         cluster.runCommand("restore " + snapshot).assertResult(0, "0 errors");
@@ -61,6 +69,15 @@ class RepeatedRestoreTest {
 
         assertThat(cluster.runImap("ann", "EXAMINE INBOX", "SEARCH LARGER 7")).contains("* 4 EXISTS", "* SEARCH 2");
         assertThat(cluster.runImap("ann", "LIST \"\" Deleted")).isEmpty();
+    }
+
+    @Test
+    void importAddsAMessageWhoseUidWasAbsentAtTheSnapshot() throws Exception {
+        writeSingleUidMaildir(directory.resolve("new"), /* hasMessage= */ true);
+
+        cluster.runCommand("mailbox import gus@example.test gus").assertResult(0, "1 messages imported");
+
+        assertThat(cluster.runImap("gus", "EXAMINE INBOX")).contains("* 1 EXISTS");
     }
 
     @Test
@@ -97,6 +114,24 @@ class RepeatedRestoreTest {
         cluster.runCommand("restore " + snapshot).assertResult(0, "; 0 messages transferred");
 
         assertThat(cluster.runImap("bob", "LSUB \"\" Later")).isNotEmpty();
+    }
+
+    @Test
+    void clusterRestoreKeepsALaterSubscriptionToJunk() throws Exception {
+        assertThat(cluster.runImap("cy", "LSUB \"\" Junk")).isEmpty();
+        cluster.runImap("cy", "SUBSCRIBE Junk");
+
+        cluster.runCommand("restore " + snapshot).assertResult(0, "; 0 messages transferred");
+
+        assertThat(cluster.runImap("cy", "LSUB \"\" Junk")).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "OC2", message = "UIDVALIDITY of the restored Trash")
+    void clusterRestoreLowersNoUidValidity() throws Exception {
+        assertThat(readTrashUidValidity(cluster))
+                .as("UIDVALIDITY of the restored Trash")
+                .isGreaterThanOrEqualTo(recreatedUidValidity);
     }
 
     @Test
@@ -142,6 +177,11 @@ class RepeatedRestoreTest {
         CommandResult.runCommand("verify-backup", backup).assertResult(0, "29990101T000001Z");
     }
 
+    private static long readTrashUidValidity(ProductionCluster target) throws Exception {
+        return Long.parseLong(String.join("", target.runImap("fay", "STATUS Trash (UIDVALIDITY)"))
+                .replaceFirst("(?s).*UIDVALIDITY (\\d+).*", "$1"));
+    }
+
     private static Path findPack(Path backup, String user) throws IOException {
         String pattern = ".*" + DigestUtils.sha256Hex(user + "@example.test") + "/[0-9a-f]+";
         try (Stream<Path> packs =
@@ -153,7 +193,7 @@ class RepeatedRestoreTest {
     private static ProductionCluster startCluster(Path clusterDirectory) throws Exception {
         PrivateFiles.writeString(
                 Files.createDirectories(clusterDirectory).resolve("users.txt"),
-                Stream.of("ann", "bob", "cy", "dee", "eve", "fay", "rest")
+                Stream.of("ann", "bob", "cy", "dee", "eve", "fay", "gus", "rest")
                         .map(user -> "user %s@example.test %s\n".formatted(user, Crypt.crypt("secret", "$6$" + user)))
                         .collect(Collectors.joining("", "", "alias @example.test rest@example.test\n")));
         ProductionCluster started = new ProductionCluster(clusterDirectory, """
@@ -164,6 +204,14 @@ class RepeatedRestoreTest {
                 """);
         started.waitUntil("cluster status", result -> result.exitCode() == 0);
         return started;
+    }
+
+    private static void writeSingleUidMaildir(Path clusterDirectory, boolean hasMessage) throws IOException {
+        Path messages = Files.createDirectories(clusterDirectory.resolve("data-0/migration/gus/cur"));
+        if (hasMessage) {
+            Files.writeString(messages.resolve("m1"), "\nm1");
+        }
+        Files.writeString(messages.resolveSibling("dovecot-uidlist"), "3 V7 N2\n" + (hasMessage ? "1 :m1\n" : ""));
     }
 
     private static void writeFolder(Path clusterDirectory, String name, int messageCount) throws IOException {
