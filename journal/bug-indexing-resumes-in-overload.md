@@ -41,3 +41,16 @@ has 30% of a message's cost, and its batches do not become cheaper under load. N
 
 A surge admits almost only legitimate mail, which costs the model 775 µs against 598 for the mix that defines the peak. That bounds goodput at 77% even
 if refusals were free. A latency target of 650 ms for good senders gave 64%. What remains is to admit spam instead of good mail, or to make messages cheaper.
+
+## On real processes
+
+`bench surge --nodes 5 --pin --cgroup DIR --node-cores 0.5 --heap-mib 1024 --check-one-in 997 --warm-up 60s --duration 60s --set disabled_mechanisms=deferral`
+indexes all mail from the start, as a long overload does. The two commits ran alternately on one 32-core machine.
+
+| Commit | Goodput / peak, messages/s | Share | Verdict |
+|---|---|---|---|
+| 09183ccf | 1,547 / 1,792; 2,173 / 2,228; 1,692 / 2,409 | 86%, 98%, 70% | Invalid, passed, **failed** |
+| 617a72ce | 1,805 / 2,123; 2,086 / 2,352; 1,424 / 1,703 | 85%, 89%, 84% | All invalid |
+
+In the invalid runs, the peaks before and after the surge differed by more than 10%. Against the higher one, 617a72ce had 79%, 81% and 70%.
+So these runs neither confirm nor refute the bug.
