@@ -14,5 +14,11 @@
       <artifactId>stageflow-control</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- For HalfClosure, which only front ends on Netty call. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
+      <optional>true</optional>
+    </dependency>
   </dependencies>
 </project>

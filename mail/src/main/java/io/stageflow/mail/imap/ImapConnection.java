@@ -10,7 +10,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.stageflow.cluster.transport.HalfClosure;
+import io.stageflow.core.util.HalfClosure;
 import io.stageflow.mail.net.TimeSlice;
 import java.io.EOFException;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.stageflow.cluster.transport;
+package io.stageflow.core.util;
 
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
