@@ -21,8 +21,12 @@ final class DeferredMethods {
             new RpcMethod<>(101, "deferred.processRange", ProcessRangeRequest.parser(), ProcessRangeResponse.parser());
     static final RpcMethod<StoreResultsRequest, StoreResultsResponse> STORE_RESULTS =
             new RpcMethod<>(102, "deferred.storeResults", StoreResultsRequest.parser(), StoreResultsResponse.parser());
-    static final RpcMethod<ResultQueryRequest, ResultQueryResponse> QUERY_RESULTS =
-            new RpcMethod<>(103, "deferred.queryResults", ResultQueryRequest.parser(), ResultQueryResponse.parser());
+    static final RpcMethod<ResultQueryRequest, ResultQueryResponse> QUERY_RESULTS = new RpcMethod<>(
+            103,
+            "deferred.queryResults",
+            ResultQueryRequest.parser(),
+            ResultQueryResponse.parser(),
+            /* isReadOnly= */ true);
 
     static final RpcMethod<EarlyResultsRequest, EarlySequences> STORE_EARLY_RESULTS =
             new RpcMethod<>(108, "deferred.storeEarlyResults", EarlyResultsRequest.parser(), EarlySequences.parser());

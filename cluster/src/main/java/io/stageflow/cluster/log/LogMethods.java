@@ -24,7 +24,7 @@ public final class LogMethods {
     public static final RpcMethod<AppendRequest, AppendResponse> APPEND =
             new RpcMethod<>(20, "log-append", AppendRequest.parser(), AppendResponse.parser());
     public static final RpcMethod<ReadRequest, ReadResponse> READ =
-            new RpcMethod<>(21, "log-read", ReadRequest.parser(), ReadResponse.parser());
+            new RpcMethod<>(21, "log-read", ReadRequest.parser(), ReadResponse.parser(), /* isReadOnly= */ true);
     public static final RpcMethod<StreamExchange, StreamExchange> EXCHANGE =
             new RpcMethod<>(22, "log-exchange", StreamExchange.parser(), StreamExchange.parser());
     public static final RpcMethod<StreamState, ScanResponse> SCAN =

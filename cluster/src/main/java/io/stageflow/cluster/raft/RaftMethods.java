@@ -18,7 +18,7 @@ public final class RaftMethods {
     public static final RpcMethod<GroupRequest, LeaderHint> REPLICATE =
             new RpcMethod<>(51, "raft.replicate", GroupRequest.parser(), LeaderHint.parser());
     public static final RpcMethod<GroupRequest, LeaderHint> QUERY =
-            new RpcMethod<>(52, "raft.query", GroupRequest.parser(), LeaderHint.parser());
+            new RpcMethod<>(52, "raft.query", GroupRequest.parser(), LeaderHint.parser(), /* isReadOnly= */ true);
     public static final RpcMethod<GroupRequest, LeaderHint> FIND_LEADER =
             new RpcMethod<>(53, "raft.findLeader", GroupRequest.parser(), LeaderHint.parser());
     public static final RpcMethod<GroupRequest, ReplicaReport> PROBE =

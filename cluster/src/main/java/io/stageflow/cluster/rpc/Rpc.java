@@ -1,5 +1,6 @@
 package io.stageflow.cluster.rpc;
 
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.stageflow.cluster.io.DuplicateProcessException;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A request may be lost or handled twice, so handlers are idempotent. A request to the node itself skips the
  * encoding.
+ *
+ * <p>A burst of reads can have larger responses than the transport's backlog holds. The handler's node then reports
+ * each dropped response, and the caller repeats those requests one at a time, within their original timeouts.
  */
 public final class Rpc implements Transport.Receiver {
     /**
@@ -51,10 +56,24 @@ public final class Rpc implements Transport.Receiver {
     private record Registration<Q extends MessageLite, R extends MessageLite>(
             RpcMethod<Q, R> method, Handler<Q, R> handler) {}
 
+    /** {@code request} is null unless {@code method} is read-only. */
     private record PendingCall<R extends MessageLite>(
-            int nodeId, RpcMethod<?, R> method, CompletableFuture<Packet<R>> future, EventLoop.Timer timer) {}
+            int nodeId,
+            RpcMethod<?, R> method,
+            @Nullable Packet<?> request,
+            CompletableFuture<Packet<R>> future,
+            EventLoop.Timer timer) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Rpc.class);
+
+    /** One-way, with the id of the request. A node without this method ignores it. */
+    private static final RpcMethod<Int64Value, Int64Value> REPORT_DROPPED_RESPONSE =
+            new RpcMethod<>(140, "rpc.reportDroppedResponse", Int64Value.parser(), Int64Value.parser());
+
+    private static final long RETRY_DELAY_NANOS = Duration.ofMillis(5).toNanos();
+    private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long MAX_REPORT_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final int MAX_DELAYED_REPORT_COUNT = 4096;
 
     private final NodeEnvironment environment;
     private final EventLoop eventLoop;
@@ -62,6 +81,14 @@ public final class Rpc implements Transport.Receiver {
     private final Map<Long, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
     private final List<IntConsumer> disconnectListeners = new ArrayList<>();
     private final RetryBudget retryBudget = new RetryBudget();
+
+    /**
+     * By node id, the pending calls whose response was dropped, with their next delay in nanoseconds. Only the first is
+     * being repeated.
+     */
+    private final Map<Integer, SequencedMap<Long, Long>> retryQueues = new HashMap<>();
+
+    private int delayedReportCount;
     private long nextRequestId;
     private Runnable exclusionListener = () -> {};
     private IntPredicate isMember = _ -> true;
@@ -72,6 +99,9 @@ public final class Rpc implements Transport.Receiver {
         this.eventLoop = environment.getEventLoop();
         // A random origin keeps a response to an earlier process of this node from matching a new request.
         this.nextRequestId = environment.getRandom().nextLong(1, Long.MAX_VALUE / 2);
+        registerListener(
+                REPORT_DROPPED_RESPONSE,
+                (nodeId, report) -> queueRetry(nodeId, report.message().getValue()));
         environment.getTransport().setReceiver(this);
     }
 
@@ -127,7 +157,8 @@ public final class Rpc implements Transport.Receiver {
         CompletableFuture<Packet<R>> future = new CompletableFuture<>();
         EventLoop.Timer timer =
                 eventLoop.schedule(timeout.toNanos(), () -> failCall(requestId, "timeout=" + timeout + " expired"));
-        pendingCalls.put(requestId, new PendingCall<>(nodeId, method, future, timer));
+        pendingCalls.put(
+                requestId, new PendingCall<>(nodeId, method, method.isReadOnly() ? request : null, future, timer));
         if (!sendRequest(nodeId, method, requestId, request)) {
             eventLoop.execute(() -> failCall(requestId, "the peer is unreachable or its backlog is full"));
         }
@@ -255,11 +286,71 @@ public final class Rpc implements Transport.Receiver {
                 } else if (senderNodeId == environment.getNodeId()) {
                     completeCall(requestId, response);
                 } else if (requestId != 0) {
-                    sendPacket(senderNodeId, RpcHeader.newBuilder().setRequestId(requestId), response);
+                    boolean isSent =
+                            sendPacket(senderNodeId, RpcHeader.newBuilder().setRequestId(requestId), response);
+                    if (!isSent && registration.method().isReadOnly()) {
+                        reportDroppedResponse(senderNodeId, requestId, RETRY_DELAY_NANOS);
+                    }
                 }
             });
         } catch (UnavailableException | UncheckedIOException failure) {
             reportFailure(senderNodeId, requestId, failure);
+        }
+    }
+
+    /** The report can meet the same full backlog as the response. It is then repeated after {@code delayNanos}. */
+    private void reportDroppedResponse(int nodeId, long requestId, long delayNanos) {
+        if (!send(nodeId, REPORT_DROPPED_RESPONSE, Packet.of(Int64Value.of(requestId)))
+                && delayNanos <= MAX_REPORT_DELAY_NANOS
+                && delayedReportCount < MAX_DELAYED_REPORT_COUNT) {
+            delayedReportCount++;
+            eventLoop.schedule(delayNanos, () -> {
+                delayedReportCount--;
+                reportDroppedResponse(nodeId, requestId, 2 * delayNanos);
+            });
+        }
+    }
+
+    /** Repeating all requests at once would fill the backlog again, and compute most responses in vain. */
+    private void queueRetry(int nodeId, long requestId) {
+        PendingCall<?> call = pendingCalls.get(requestId);
+        if (call == null || call.nodeId() != nodeId || call.request() == null) {
+            return;
+        }
+        SequencedMap<Long, Long> retryQueue = retryQueues.computeIfAbsent(nodeId, _ -> new LinkedHashMap<>());
+        long delayNanos = retryQueue.computeIfAbsent(requestId, _ -> RETRY_DELAY_NANOS);
+        if (retryQueue.sequencedKeySet().getFirst() == requestId) {
+            retryQueue.put(requestId, Math.min(2 * delayNanos, MAX_RETRY_DELAY_NANOS));
+            scheduleRetry(requestId, delayNanos);
+        }
+    }
+
+    private void scheduleRetry(long requestId, long delayNanos) {
+        eventLoop.schedule(delayNanos, () -> {
+            PendingCall<?> call = pendingCalls.get(requestId);
+            if (call != null
+                    && call.request() != null
+                    && !sendRequest(call.nodeId(), call.method(), requestId, call.request())) {
+                scheduleRetry(requestId, Math.min(2 * delayNanos, MAX_RETRY_DELAY_NANOS));
+            }
+        });
+    }
+
+    /**
+     * Removes a call that has ended from the retry queue of {@code nodeId}, and repeats its successor. The delay leaves
+     * the connection to other frames.
+     */
+    private void removeRetry(int nodeId, long requestId) {
+        SequencedMap<Long, Long> retryQueue = retryQueues.get(nodeId);
+        if (retryQueue == null) {
+            return;
+        }
+        boolean wasFirst = retryQueue.sequencedKeySet().getFirst() == requestId;
+        retryQueue.remove(requestId);
+        if (retryQueue.isEmpty()) {
+            retryQueues.remove(nodeId);
+        } else if (wasFirst) {
+            scheduleRetry(retryQueue.sequencedKeySet().getFirst(), RETRY_DELAY_NANOS);
         }
     }
 
@@ -289,6 +380,7 @@ public final class Rpc implements Transport.Receiver {
         PendingCall<R> call = (PendingCall<R>) pendingCalls.remove(requestId);
         if (call != null) {
             call.timer().cancel();
+            removeRetry(call.nodeId(), requestId);
             call.future().complete(response);
         }
     }
@@ -297,6 +389,7 @@ public final class Rpc implements Transport.Receiver {
         PendingCall<?> call = pendingCalls.remove(requestId);
         if (call != null) {
             call.timer().cancel();
+            removeRetry(call.nodeId(), requestId);
             call.future()
                     .completeExceptionally(new UnavailableException(
                             call.method().name() + " to nodeId=" + call.nodeId() + " failed: " + reason));
