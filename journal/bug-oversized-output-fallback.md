@@ -12,5 +12,5 @@ Test: `GraphFailureTest.keepsARequestWhoseStatelessOutputIsTooLarge`, which appl
 
 Cost: such an item needs `failed retry` after a change of the application.
 
-Not changed: the size includes vertex names and keys, with 4,096 bytes of allowance in all, and the limit of 4,096 items counts the inputs of stateless stages too.
-Both end in a failed item.
+Not changed: the size includes vertex names and keys, with 4,096 bytes of allowance in all. An excess ends in a failed item.
+The count of items was [corrected later](bug-item-limit-counts-stateless-inputs.md).

@@ -3,7 +3,9 @@ package io.stageflow.core.stage;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class GraphTraversal {
-    /** The most stage inputs that one output may become. */
+    /** The most inputs that one output may become: of all keyed stages together, and of each stateless stage. */
     public static final int MAX_ITEM_COUNT = 4096;
 
     /** An encoded input of a keyed stage. {@code key} is null unless an edge has computed one. */
@@ -25,7 +27,8 @@ public final class GraphTraversal {
 
     private final Graph<?> graph;
     private final StageCaller caller;
-    private int itemCount;
+    private final Map<String, Integer> inputCountsByStatelessVertex = new HashMap<>();
+    private int keyedInputCount;
 
     private GraphTraversal(Graph<?> graph, StageCaller caller) {
         this.graph = graph;
@@ -61,7 +64,10 @@ public final class GraphTraversal {
 
     @SuppressWarnings("unchecked") // Flow has matched the type of each edge to the input of its stage.
     private CompletableFuture<List<KeyedInput>> enterVertex(Graph.Vertex vertex, Graph.Item item) {
-        if (++itemCount > MAX_ITEM_COUNT) {
+        int itemCount = vertex instanceof Graph.KeyedVertex<?>
+                ? ++keyedInputCount
+                : inputCountsByStatelessVertex.merge(vertex.name(), 1, Integer::sum);
+        if (itemCount > MAX_ITEM_COUNT) {
             throw new IllegalArgumentException(
                     "one output became more than %d items at vertex=%s".formatted(MAX_ITEM_COUNT, vertex.name()));
         }
