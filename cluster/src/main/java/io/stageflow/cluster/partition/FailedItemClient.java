@@ -31,6 +31,11 @@ public final class FailedItemClient {
     /** Some items of a partition that has {@code totalCount} failed ones. */
     public record Page(List<Item> items, long totalCount) {}
 
+    /** The result of a replicated operation, whose items may still be in the outbox. */
+    public interface PendingResult {
+        CompletableFuture<Page> awaitFailedItems();
+    }
+
     public static final MessageId LOWEST_ID = new MessageId(new StreamId(0, 0), 0);
 
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -73,9 +78,14 @@ public final class FailedItemClient {
      * keyed stage or in their edges.
      */
     public CompletableFuture<Page> retryItems(int partitionId, List<Item> items) {
+        return startRetry(partitionId, items).thenCompose(PendingResult::awaitFailedItems);
+    }
+
+    /** Like {@link #retryItems}, but completes once the retry is replicated, so that the next page may follow. */
+    public CompletableFuture<PendingResult> startRetry(int partitionId, List<Item> items) {
         ItemIds ids = encodeIds(items);
         return replicateOperation(partitionId, PartitionOperation.newBuilder().setRetriedItems(ids))
-                .thenCompose(page -> membership.getMap().formatVersion() < FormatVersions.FORMAT_2
+                .thenApply(page -> () -> membership.getMap().formatVersion() < FormatVersions.FORMAT_2
                         ? CompletableFuture.completedFuture(page)
                         : awaitRetriedItems(partitionId, ids, eventLoop.getNanoTime() + OUTBOX_TIMEOUT.toNanos()));
     }

@@ -1,6 +1,5 @@
 package io.stageflow.server.admin;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -144,16 +143,15 @@ public final class AdminServer implements AutoCloseable {
     }
 
     public static <T> T getParameter(HttpExchange exchange, String name, Settings.ValueParser<T> parser) {
-        String rawQuery = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
-        // The server decodes the request line as ISO-8859-1, but clients such as curl send unescaped UTF-8.
-        String query = new String(rawQuery.getBytes(ISO_8859_1), UTF_8);
+        String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
         String pair = Stream.of(query.split("&"))
                 .filter(candidate -> candidate.startsWith(name + "="))
                 .findFirst()
                 .orElseThrow(() -> new UserError("the parameter " + name + " is required"));
         try {
             return Objects.requireNonNull(
-                    parser.parseValue(URLDecoder.decode(pair.substring(name.length() + 1), UTF_8)),
+                    parser.parseValue(
+                            URLDecoder.decode(RequestTargets.escapeTarget(pair.substring(name.length() + 1)), UTF_8)),
                     "the value must not be null");
         } catch (Exception failure) {
             throw new UserError(pair + ": " + failure.getMessage(), failure);

@@ -1,8 +1,5 @@
 package io.stageflow.server.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -27,10 +24,10 @@ import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.util.HalfClosure;
 import io.stageflow.server.admin.ConnectionLimit;
+import io.stageflow.server.admin.RequestTargets;
 import io.stageflow.server.http.HttpFrontEnd.Response;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
@@ -133,15 +130,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         return listener.isAuthorized(head.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
     }
 
-    /** {@link QueryStringDecoder} replaces every malformed sequence by U+FFFD, which would merge different keys. */
-    private static void checkEncoding(String uri) throws IOException {
-        try {
-            UTF_8.newDecoder().decode(ISO_8859_1.encode(QueryStringDecoder.decodeComponent(uri, ISO_8859_1)));
-        } catch (CharacterCodingException failure) {
-            throw new IOException("the request target is not valid UTF-8", failure);
-        }
-    }
-
     private CompletableFuture<Response> runRoute(FullHttpRequest request) {
         try {
             if (request.decoderResult().isFailure()) {
@@ -150,9 +138,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             if (!isAuthorized(request)) {
                 return CompletableFuture.completedFuture(UNAUTHORIZED);
             }
-            checkEncoding(request.uri());
-            // Netty decodes the request line as ISO-8859-1, but clients such as curl send unescaped UTF-8.
-            String uri = new String(request.uri().getBytes(ISO_8859_1), UTF_8);
+            String uri = RequestTargets.escapeTarget(request.uri());
             QueryStringDecoder target = QueryStringDecoder.builder()
                     .semicolonIsNormalChar(true)
                     .build(ORIGIN.matcher(uri).replaceFirst(""));

@@ -5,9 +5,11 @@ import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.partition.FailedItemClient;
 import io.stageflow.cluster.partition.FailedItemClient.Item;
 import io.stageflow.cluster.partition.FailedItemClient.Page;
+import io.stageflow.cluster.partition.FailedItemClient.PendingResult;
 import io.stageflow.cluster.partition.FailedItemSelector;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.server.admin.AdminServer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +39,9 @@ public final class FailedItemRoutes {
     private static final int MAX_LISTED_ITEM_COUNT = 1000;
     private static final int MAX_CONCURRENT_PARTITION_COUNT = 64;
 
+    /** An outbox reports its progress only a few times a second, so this many pages share one wait. */
+    private static final int MAX_PENDING_PAGE_COUNT = 64;
+
     private final ClusterNode<?> node;
     private final FailedItemClient client;
     private final AdminServer server;
@@ -49,8 +54,11 @@ public final class FailedItemRoutes {
 
     void addRoutes() {
         server.addRoute("GET", "/failed-items", _ -> AdminServer.Response.createJson(200, listItems()));
-        addActionRoute("retry", client::retryItems);
-        addActionRoute("discard", client::discardItems);
+        addActionRoute("retry", client::startRetry);
+        addActionRoute(
+                "discard",
+                (partitionId, items) -> client.discardItems(partitionId, items)
+                        .thenApply(page -> () -> CompletableFuture.completedFuture(page)));
     }
 
     private Listing listItems() {
@@ -76,7 +84,7 @@ public final class FailedItemRoutes {
                 List.copyOf(unavailableIds));
     }
 
-    private void addActionRoute(String name, BiFunction<Integer, List<Item>, CompletableFuture<Page>> action) {
+    private void addActionRoute(String name, BiFunction<Integer, List<Item>, CompletableFuture<PendingResult>> action) {
         server.addRoute("POST", "/failed-items/" + name, exchange -> {
             FailedItemSelector selector = AdminServer.getParameter(exchange, "id", FailedItemSelector::new);
             Set<Integer> unavailableIds = new ConcurrentSkipListSet<>();
@@ -95,9 +103,10 @@ public final class FailedItemRoutes {
     private Outcome applyAction(
             int partitionId,
             FailedItemSelector selector,
-            BiFunction<Integer, List<Item>, CompletableFuture<Page>> action) {
+            BiFunction<Integer, List<Item>, CompletableFuture<PendingResult>> action) {
         long selectedCount = 0;
         long failedCount = 0;
+        List<PendingResult> pendingResults = new ArrayList<>();
         MessageId startId = selector.getStartId();
         long startNumber = 0;
         while (true) {
@@ -105,19 +114,28 @@ public final class FailedItemRoutes {
                     .filter(item -> selector.includesRequest(item.messageId()))
                     .toList();
             if (items.isEmpty()) {
-                return new Outcome(selectedCount, failedCount, List.of());
+                return new Outcome(selectedCount, failedCount + countFailedItems(pendingResults), List.of());
             }
             List<Item> selectedItems = items.stream()
                     .filter(item -> selector.includesItem(partitionId, item))
                     .toList();
             if (!selectedItems.isEmpty()) {
                 selectedCount += selectedItems.size();
-                failedCount +=
-                        action.apply(partitionId, selectedItems).join().items().size();
+                pendingResults.add(action.apply(partitionId, selectedItems).join());
+            }
+            if (pendingResults.size() == MAX_PENDING_PAGE_COUNT) {
+                failedCount += countFailedItems(pendingResults);
+                pendingResults.clear();
             }
             startId = items.getLast().messageId();
             startNumber = items.getLast().number() + 1;
         }
+    }
+
+    private static long countFailedItems(List<PendingResult> results) {
+        return results.stream()
+                .mapToLong(result -> result.awaitFailedItems().join().items().size())
+                .sum();
     }
 
     /**

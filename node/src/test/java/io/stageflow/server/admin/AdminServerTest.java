@@ -49,6 +49,7 @@ class AdminServerTest {
         int port = server.start();
         assertThat(sendRequest(port, "/echo?text=a%26b", "Host: localhost:1")).contains(" 200 ", "\"a&b\"");
         assertThat(sendRequest(port, "/echo?text=josé", "Host: localhost")).contains(" 200 ", "\"josé\"");
+        assertThat(sendRequest(port, "/echo?text=jos%E9", "Host: localhost")).contains(" 400 ", "UTF-8");
         assertThat(sendRequest(port, "/echo", "Host: localhost")).contains(" 400 ", "the parameter text is required");
         assertThat(sendRequest(port, "/echo?text=a", "Host: site.example")).contains(" 403 ");
         assertThat(sendRequest(port, "/echo?text=a", "Host: localhost\r\nOrigin: https://site.example"))

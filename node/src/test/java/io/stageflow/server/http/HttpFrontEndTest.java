@@ -235,6 +235,16 @@ class HttpFrontEndTest {
     }
 
     @Test
+    void decodesAPartlyEscapedCharacter() {
+        frontEnd.addQueryRoute(
+                "/length",
+                request -> CompletableFuture.completedFuture(
+                        NUMBER.encode(request.requireParameter("key").length())));
+        channel.writeInbound(Unpooled.copiedBuffer("GET /length?key=%C3", UTF_8).writeByte(0xA9));
+        assertThat(exchangeText(" HTTP/1.1\r\n\r\n")).endsWith("\r\n1");
+    }
+
+    @Test
     void refusesWithRetryAfterUnderOverload() {
         runtime.getSource().setLoad(1);
         assertThat(exchangeText(formatPost("1"))).startsWith("HTTP/1.1 429").contains("retry-after: 1", "WINDOW_FULL");
