@@ -7,7 +7,9 @@ import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPConnectionOptions;
 import com.unboundid.ldap.sdk.LDAPConnectionPool;
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.LDAPInterface;
 import com.unboundid.ldap.sdk.LDAPURL;
+import com.unboundid.ldap.sdk.PostConnectProcessor;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SingleServerSet;
@@ -47,6 +49,65 @@ final class LdapServers implements AutoCloseable {
         }
     }
 
+    /**
+     * Rejects a new connection to a server that refills an empty database. Such a server has no contextCSN, and its
+     * restart has closed the earlier connections.
+     */
+    private final class RefillCheck implements PostConnectProcessor {
+        private final LDAPURL url;
+        private final BindRequest bindRequest;
+        private final String baseName;
+        /** Whether this server or another one had a contextCSN. Decides while another server does not answer. */
+        private volatile boolean isChangeNumberExpected;
+
+        RefillCheck(LDAPURL url, BindRequest bindRequest, String baseName) {
+            this.url = url;
+            this.bindRequest = bindRequest;
+            this.baseName = baseName;
+        }
+
+        @Override
+        public void processPreAuthenticatedConnection(LDAPConnection connection) {}
+
+        @Override
+        public void processPostAuthenticatedConnection(LDAPConnection connection) throws LDAPException {
+            if (hasChangeNumber(connection)) {
+                isChangeNumberExpected = true;
+                return;
+            }
+            boolean isRefilling =
+                    servers.stream().filter(server -> !server.url.equals(url)).anyMatch(this::probeChangeNumber);
+            isChangeNumberExpected = isRefilling;
+            if (isRefilling) {
+                throw new LDAPException(ResultCode.UNAVAILABLE, "url=%s has no contextCSN".formatted(url));
+            }
+        }
+
+        /** Does not use the pool of {@code server}, whose check would call this server again. */
+        private boolean probeChangeNumber(Server server) {
+            try (LDAPConnection connection = server.pool.getServerSet().getConnection()) {
+                if (bindRequest != null) {
+                    connection.bind(bindRequest.duplicate());
+                }
+                return hasChangeNumber(connection);
+            } catch (LDAPException _) {
+                return isChangeNumberExpected;
+            }
+        }
+
+        private boolean hasChangeNumber(LDAPConnection connection) throws LDAPException {
+            try {
+                return !readChangeNumber(connection, baseName).isEmpty();
+            } catch (LDAPException failure) {
+                if (failure.getResultCode().isClientSideResultCode()) {
+                    throw failure;
+                }
+                // A server may refuse to read the entries above baseName.
+                return false;
+            }
+        }
+    }
+
     private static final Logger LOGGER = LoggerFactory.getLogger(LdapServers.class);
     private static final String CHANGE_NUMBER_ATTRIBUTE = "contextCSN";
     private static final int TIMEOUT_MILLIS = 3000;
@@ -62,11 +123,15 @@ final class LdapServers implements AutoCloseable {
     private volatile int preferredIndex;
     private volatile long lastFailureNanos = System.nanoTime();
 
-    LdapServers(List<String> urls, BindRequest bindRequest) throws LDAPException {
+    LdapServers(List<String> urls, BindRequest bindRequest, String baseName) throws LDAPException {
         for (String text : urls) {
             LDAPURL url = new LDAPURL(text);
             LDAPConnectionPool pool = new LDAPConnectionPool(
-                    createServerSet(url), bindRequest, 0, 2 * StoredDirectory.LOOKUP_THREAD_COUNT);
+                    createServerSet(url),
+                    bindRequest,
+                    0,
+                    2 * StoredDirectory.LOOKUP_THREAD_COUNT,
+                    urls.size() > 1 ? new RefillCheck(url, bindRequest, baseName) : null);
             pool.setRetryFailedOperationsDueToInvalidConnections(true);
             servers.add(new Server(url, pool));
         }
@@ -136,8 +201,8 @@ final class LdapServers implements AutoCloseable {
             Server server = servers.get(index);
             try {
                 server.pool.search(request);
-                String currentChangeNumber = readChangeNumber(servers.get(preferredIndex), request.getBaseDN());
-                if (readChangeNumber(server, request.getBaseDN()).compareTo(currentChangeNumber) < 0) {
+                String currentChangeNumber = readChangeNumber(servers.get(preferredIndex).pool, request.getBaseDN());
+                if (readChangeNumber(server.pool, request.getBaseDN()).compareTo(currentChangeNumber) < 0) {
                     continue;
                 }
                 preferredIndex = index;
@@ -152,10 +217,10 @@ final class LdapServers implements AutoCloseable {
      * Returns the newest contextCSN at or above {@code baseName}. It is empty until OpenLDAP's first refresh ends, and
      * for servers without one.
      */
-    private static String readChangeNumber(Server server, String baseName) throws LDAPException {
+    private static String readChangeNumber(LDAPInterface server, String baseName) throws LDAPException {
         try {
             for (DN name = new DN(baseName); name != null; name = name.getParent()) {
-                Entry entry = server.pool.getEntry(name.toString(), CHANGE_NUMBER_ATTRIBUTE);
+                Entry entry = server.getEntry(name.toString(), CHANGE_NUMBER_ATTRIBUTE);
                 if (entry != null && entry.hasAttribute(CHANGE_NUMBER_ATTRIBUTE)) {
                     return Collections.max(LdapLookup.listValues(entry, CHANGE_NUMBER_ATTRIBUTE));
                 }

@@ -91,9 +91,9 @@ public final class LdapUserStore implements UserStore {
             Filter.create(options.filter());
             probeRequest = options.createRequest("probe@stageflow.invalid");
             SimpleBindRequest bindRequest = new SimpleBindRequest(options.bindName(), options.bindPassword());
-            allServers.add(new LdapServers(options.urls(), bindRequest));
+            allServers.add(new LdapServers(options.urls(), bindRequest, probeRequest.getBaseDN()));
             for (String url : options.referralUrls()) {
-                allServers.add(new LdapServers(List.of(url), bindRequest));
+                allServers.add(new LdapServers(List.of(url), bindRequest, probeRequest.getBaseDN()));
             }
         } catch (LDAPException failure) {
             throw new IllegalArgumentException(failure.getMessage(), failure);

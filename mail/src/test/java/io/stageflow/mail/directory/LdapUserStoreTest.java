@@ -175,7 +175,7 @@ class LdapUserStoreTest {
     void treatsARefusedBindAsAFailedLogin() throws Exception {
         Server server = new Server("disallow bind_simple");
         try (TestProcess _ = server.startProcess();
-                LdapServers servers = new LdapServers(List.of(server.url), null)) {
+                LdapServers servers = new LdapServers(List.of(server.url), null, "o=test")) {
             assertThat(servers.checkPassword("cn=ann,o=test", "secret")).isFalse();
         }
     }
