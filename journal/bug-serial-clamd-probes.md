@@ -12,3 +12,17 @@
 **Test.** `ExternalScanStageTest.sendsAllProbesBeforeTheFirstAnswer` failed before the fix.
 
 **Cost.** A scan that probes has three connections to clamd at once.
+
+## The fix was incomplete (CG7)
+
+**Found by** an independent tester, clients and connectors. With scans of 3 s, a new cluster refused 348 of 900 messages.
+
+**Cause.** The probes started after the message's scan, so the first items took 6 s, and were not measured either.
+
+**Fix.** The probes start once the scan has connected, and concurrent scans share them. Failed probes are not cached.
+
+**Test.** `ExternalScanStageTest.sharesProbesThatRunDuringTheFirstScans` failed before the fix. The tester's case now accepts all 900, with a p99 of 16.7 s.
+
+**Cost.** A scan that probes has four connections at once, and a failed probe fails each scan that waits for it.
+
+**What remains.** By the code, a scan that itself takes over 5 s is still not measured, so such scans do not raise the concurrency.

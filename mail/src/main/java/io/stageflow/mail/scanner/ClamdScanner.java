@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * command reports them, so each {@link ClamdProbe} tests one.
  */
 public final class ClamdScanner implements ExternalScanner {
-    private record ProbeResult(List<String> missingOptions, long timeNanos) {}
+    private record ProbeRun(Future<List<String>> missingOptions, long startNanos) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClamdScanner.class);
     private static final Pattern RESPONSE = Pattern.compile("stream: (?:OK|([ -~]{1,200}) FOUND)\0");
@@ -40,7 +40,7 @@ public final class ClamdScanner implements ExternalScanner {
     private static final long ASSUMED_MAX_FILE_SIZE_BYTES = 25 << 20;
 
     private final SocketAddress address;
-    private volatile @Nullable ProbeResult lastProbe;
+    private volatile @Nullable ProbeRun lastProbe;
 
     public ClamdScanner(SocketAddress address) {
         this.address = address;
@@ -48,7 +48,9 @@ public final class ClamdScanner implements ExternalScanner {
 
     @Override
     public void scanMessage(Envelope envelope, Body body, Verdicts verdicts) throws IOException {
-        String alert = findAlert(body);
+        String alert = findAlert(body, () -> {
+            var _ = startProbesIfDue();
+        });
         String status;
         if (alert != null) {
             verdicts.markUnsafe();
@@ -56,7 +58,7 @@ public final class ClamdScanner implements ExternalScanner {
                     || alert.startsWith(ClamdProbe.ENCRYPTION_ALERT_PREFIX);
             status = (isSkipped ? "Unscanned (" : "Infected (") + alert + ")";
         } else {
-            List<String> missingOptions = listMissingOptions();
+            List<String> missingOptions = awaitResult(startProbesIfDue());
             status = missingOptions.isEmpty()
                     ? "Clean"
                     : "Unverified (clamd lacks %s)".formatted(String.join(", ", missingOptions));
@@ -83,39 +85,51 @@ public final class ClamdScanner implements ExternalScanner {
         return "clamd at " + address;
     }
 
-    private List<String> listMissingOptions() throws IOException {
-        ProbeResult result = lastProbe;
-        if (result == null || System.nanoTime() - result.timeNanos() > PROBE_INTERVAL.toNanos()) {
-            Set<String> missingOptions = new LinkedHashSet<>();
-            // The probes count toward the timeout of the message's scan, so they run concurrently.
-            List<Future<Optional<String>>> probes =
-                    ClamdProbe.createProbes().stream().map(this::startProbe).toList();
-            try {
-                for (Future<Optional<String>> probe : probes) {
-                    probe.get().ifPresent(missingOptions::add);
-                }
-            } catch (ExecutionException failure) {
-                throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
-                throw new ClosedByInterruptException();
-            }
-            result = new ProbeResult(List.copyOf(missingOptions), System.nanoTime());
-            lastProbe = result;
-            if (!missingOptions.isEmpty()) {
-                LOGGER.warn(
-                        "{} does not report skipped content, so no message is labelled Clean; enable {}, and keep ScanMail, ScanArchive and ScanPDF enabled",
-                        this,
-                        missingOptions);
-            }
+    /** The probes count toward the time of a scan, so they run concurrently with it, and all scans share them. */
+    private synchronized Future<List<String>> startProbesIfDue() {
+        ProbeRun run = lastProbe;
+        if (run == null
+                || run.missingOptions().state() == Future.State.FAILED
+                || System.nanoTime() - run.startNanos() > PROBE_INTERVAL.toNanos()) {
+            FutureTask<List<String>> task = new FutureTask<>(this::listMissingOptions);
+            run = new ProbeRun(task, System.nanoTime());
+            lastProbe = run;
+            Thread.startVirtualThread(task);
         }
-        return result.missingOptions();
+        return run.missingOptions();
+    }
+
+    private List<String> listMissingOptions() throws IOException {
+        Set<String> missingOptions = new LinkedHashSet<>();
+        List<Future<Optional<String>>> probes =
+                ClamdProbe.createProbes().stream().map(this::startProbe).toList();
+        for (Future<Optional<String>> probe : probes) {
+            awaitResult(probe).ifPresent(missingOptions::add);
+        }
+        if (!missingOptions.isEmpty()) {
+            LOGGER.warn(
+                    "{} does not report skipped content, so no message is labelled Clean; enable {}, and keep ScanMail, ScanArchive and ScanPDF enabled",
+                    this,
+                    missingOptions);
+        }
+        return List.copyOf(missingOptions);
+    }
+
+    private static <T> T awaitResult(Future<T> future) throws IOException {
+        try {
+            return future.get();
+        } catch (ExecutionException failure) {
+            throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new ClosedByInterruptException();
+        }
     }
 
     /** Completes with the option of {@code probe} if clamd lacks it. */
     private Future<Optional<String>> startProbe(ClamdProbe probe) {
         FutureTask<Optional<String>> task = new FutureTask<>(() -> {
-            String alert = findAlert(Body.wrap(probe.message().getBytes(UTF_8)));
+            String alert = findAlert(Body.wrap(probe.message().getBytes(UTF_8)), () -> {});
             return alert != null && alert.startsWith(probe.alertPrefix())
                     ? Optional.empty()
                     : Optional.of(probe.option());
@@ -125,8 +139,9 @@ public final class ClamdScanner implements ExternalScanner {
     }
 
     /** Returns the name of the virus or heuristic alert, or null if clamd answers OK. */
-    private @Nullable String findAlert(Body body) throws IOException {
+    private @Nullable String findAlert(Body body, Runnable connectListener) throws IOException {
         String response = DaemonCall.sendRequest(address, DaemonCall.computeTimeoutMillis(body), output -> {
+            connectListener.run();
             output.write("zINSTREAM\0".getBytes(UTF_8));
             output.write(ByteBuffer.allocate(Integer.BYTES)
                     .putInt(Math.toIntExact(body.getSizeBytes()))

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stageflow.core.graph.Body;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.PushbackInputStream;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.SocketAddress;
@@ -25,6 +27,13 @@ final class DaemonCall {
     /** Writes a request. */
     interface RequestEncoder {
         void writeRequest(OutputStream output) throws IOException;
+    }
+
+    /** The daemon closed or reset the connection after the request, without a byte of a response. */
+    static final class NoResponseException extends IOException {
+        NoResponseException(String message) {
+            super(message);
+        }
     }
 
     /** Below the runtime's timeout for a hung item, which would blame the message. */
@@ -59,10 +68,25 @@ final class DaemonCall {
             OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel));
             encoder.writeRequest(output);
             output.flush();
-            return new String(Channels.newInputStream(channel).readNBytes(MAX_RESPONSE_SIZE_BYTES), UTF_8);
+            return readResponse(Channels.newInputStream(channel));
         } finally {
             deadline.complete(null);
         }
+    }
+
+    private static String readResponse(InputStream socketInput) throws IOException {
+        int firstByte;
+        try {
+            firstByte = socketInput.read();
+        } catch (SocketException failure) {
+            throw new NoResponseException("no response: " + failure);
+        }
+        if (firstByte < 0) {
+            throw new NoResponseException("no response: the daemon closed the connection");
+        }
+        PushbackInputStream input = new PushbackInputStream(socketInput);
+        input.unread(firstByte);
+        return new String(input.readNBytes(MAX_RESPONSE_SIZE_BYTES), UTF_8);
     }
 
     /** Whether the daemon had accepted the connection of the failed call, and ended it before the timeout. */

@@ -10,6 +10,7 @@ import io.stageflow.mail.score.Verdicts;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,8 +18,15 @@ import org.slf4j.LoggerFactory;
 public final class ExternalScanStage implements StatelessStage<Envelope, Envelope> {
     private static final Logger LOGGER = LoggerFactory.getLogger(ExternalScanStage.class);
 
+    /**
+     * After this many worker crashes without a completed scan, the daemon is taken for the cause. Its scans then fail,
+     * because the runtime repeats failed items at once, but interrupted ones in sequence.
+     */
+    private static final int MAX_CONSECUTIVE_CRASH_COUNT = 3;
+
     private final List<ExternalScanner> scanners;
     private final AtomicBoolean isAvailable = new AtomicBoolean(true);
+    private final AtomicInteger consecutiveCrashCount = new AtomicInteger();
 
     public ExternalScanStage(List<ExternalScanner> scanners) {
 
@@ -31,6 +39,7 @@ public final class ExternalScanStage implements StatelessStage<Envelope, Envelop
         for (ExternalScanner scanner : scanners) {
             scanMessage(scanner, envelope, body, verdicts);
         }
+        consecutiveCrashCount.set(0);
         return envelope.toBuilder().setFindings(verdicts.toFindings()).build();
     }
 
@@ -71,12 +80,19 @@ public final class ExternalScanStage implements StatelessStage<Envelope, Envelop
     private void scanMessage(ExternalScanner scanner, Envelope envelope, Body body, Verdicts verdicts)
             throws IOException {
         if (isAvailable()) {
+            int crashCount = consecutiveCrashCount.get();
             try {
                 scanner.scanMessage(envelope, body, verdicts);
                 return;
             } catch (IOException failure) {
                 checkDaemons();
                 if (isAvailable()) {
+                    // Rspamd answers the ping through another worker, or through the crashed one's replacement.
+                    if (failure instanceof DaemonCall.NoResponseException && crashCount < MAX_CONSECUTIVE_CRASH_COUNT) {
+                        // The scans that one crash interrupts count once.
+                        consecutiveCrashCount.compareAndSet(crashCount, crashCount + 1);
+                        throw new ServiceCrashException("a worker of scanner=" + scanner + " stopped during the scan");
+                    }
                     throw failure;
                 }
                 if (DaemonCall.isAbortedCall(failure)) {

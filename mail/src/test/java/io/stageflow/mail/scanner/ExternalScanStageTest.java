@@ -21,6 +21,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -116,6 +117,75 @@ class ExternalScanStageTest {
                 }
             }
         }
+    }
+
+    @Test
+    void sharesProbesThatRunDuringTheFirstScans() throws Exception {
+        List<Socket> connections = new ArrayList<>();
+        try (ServerSocket listener = new ServerSocket(0, 16, address.getAddress())) {
+            listener.setSoTimeout(8000);
+            ExternalScanStage stage = createStage(new ClamdScanner(listener.getLocalSocketAddress()));
+            List<FutureTask<String>> scans = List.of(startScan(stage), startScan(stage));
+            while (connections.size() < scans.size() + ClamdProbe.createProbes().size()) {
+                connections.add(listener.accept());
+            }
+            for (Socket connection : connections) {
+                sendOk(connection);
+            }
+            for (FutureTask<String> scan : scans) {
+                assertThat(scan.get()).contains("Unverified (clamd lacks AlertExceedsMax, AlertEncrypted)");
+            }
+        } finally {
+            for (Socket connection : connections) {
+                connection.close();
+            }
+        }
+    }
+
+    @Test
+    void reportsAWorkerCrashUnlessEveryScanCrashes() throws Exception {
+        try (ServerSocket listener = new ServerSocket(0, 8, address.getAddress())) {
+            listener.setSoTimeout(8000);
+            ExternalScanStage stage =
+                    createStage(new RspamdScanner(listener.getLocalSocketAddress(), "mx.test", _ -> Optional.empty()));
+            assertScanFailure(listener, stage, "HTTP/1.1 500 Error\r\n\r\n", false);
+            for (int crashCount = 0; crashCount < 5; crashCount++) {
+                assertScanFailure(listener, stage, "", crashCount < 3);
+            }
+            FutureTask<String> scan = startScan(stage);
+            answerRequest(listener, "text\r\n", "HTTP/1.1 200 OK\r\n\r\n{\"action\":\"no action\",\"score\":0}");
+            assertThat(scan.get()).startsWith("INBOX");
+            assertScanFailure(listener, stage, "", true);
+        }
+    }
+
+    private static void assertScanFailure(
+            ServerSocket listener, ExternalScanStage stage, String response, boolean isCrashExpected)
+            throws IOException {
+        FutureTask<String> scan = startScan(stage);
+        answerRequest(listener, "text\r\n", response);
+        answerRequest(listener, "\r\n\r\n", "pong");
+        assertThatThrownBy(scan::get)
+                .cause()
+                .matches(
+                        cause -> (cause instanceof ServiceCrashException) == isCrashExpected,
+                        "isCrashExpected=" + isCrashExpected);
+    }
+
+    private static void answerRequest(ServerSocket listener, String requestSuffix, String response) throws IOException {
+        try (Socket connection = listener.accept()) {
+            StringBuilder request = new StringBuilder();
+            while (!request.toString().endsWith(requestSuffix)) {
+                request.appendCodePoint(connection.getInputStream().read());
+            }
+            connection.getOutputStream().write(response.getBytes(UTF_8));
+        }
+    }
+
+    private static FutureTask<String> startScan(ExternalScanStage stage) {
+        FutureTask<String> scan = new FutureTask<>(() -> scanText(stage, ENVELOPE, "text"));
+        Thread.startVirtualThread(scan);
+        return scan;
     }
 
     private static void sendOk(Socket socket) throws IOException {
