@@ -212,12 +212,13 @@ public final class StageRunner<I, O> {
                     executor.submit(Priority.ACCEPTED, () -> batch.processItems(executors.eventLoop()));
             runningBatches.put(batch, future);
             startedBatches.add(batch);
+            int startConcurrency = runningBatches.size();
             future.thenAccept(serviceNanos -> {
                         runningBatches.remove(batch);
                         startedBatches.remove(batch);
                         processedCount += batchSize;
                         batching.recordBatch(batchSize, serviceNanos);
-                        concurrency.recordCompletion(serviceNanos / batchSize, !queue.isEmpty());
+                        concurrency.recordCompletion(serviceNanos / batchSize, startConcurrency, !queue.isEmpty());
                         dispatchBatches();
                         batch.reportResults();
                     })

@@ -7,21 +7,38 @@ package io.stageflow.control.batch;
  * behind the stage, service time is constant; above it, service time grows in proportion to the limit. Each round
  * multiplies the limit by {@code TOLERANCE * unloadedServiceTime / serviceTime}, which reaches {@code TOLERANCE} times
  * the capacity in one step from above and geometrically from below. The limit grows only while it is what holds work
- * back. A periodic round at half the limit measures the unloaded service time again. Not thread-safe.
+ * back. A periodic round at half the limit measures the unloaded service time again.
+ *
+ * <p>A resource can also turn slower without being saturated. If half the concurrency does not shorten the service
+ * time, that time becomes the unloaded one, and the reduction is undone. Not thread-safe.
  */
 public final class ConcurrencyController {
     private static final double TOLERANCE = 1.5;
     private static final int MIN_ROUND_SIZE = 8;
     private static final int ROUNDS_PER_PROBE = 40;
+    private static final Round EMPTY_ROUND = new Round(0, 0);
+
+    /**
+     * A round does not reduce the limit below this share of the concurrency at which its batches started, because
+     * batches that started before a reduction do not show its effect.
+     */
+    private static final double MIN_CONCURRENCY_SHARE = 0.25;
+
+    /** The means of one round. */
+    private record Round(double concurrency, double serviceNanos) {}
 
     private final int minLimit;
     private final int maxLimit;
     private double limit;
     private double unloadedServiceNanos = Double.POSITIVE_INFINITY;
     private double roundServiceNanos;
+    private double roundConcurrencySum;
     private int roundSize;
     private int roundCount;
     private boolean wasLimited;
+
+    /** The round with the highest load since the current reduction began, or last proved effective. */
+    private Round peakRound = EMPTY_ROUND;
 
     public ConcurrencyController(int minLimit, int maxLimit) {
         this.minLimit = minLimit;
@@ -33,23 +50,55 @@ public final class ConcurrencyController {
         return (int) Math.ceil(limit);
     }
 
-    /** Records one batch; {@code hasBacklog} tells whether other work was waiting for its slot. */
-    public void recordCompletion(long serviceNanosPerItem, boolean hasBacklog) {
+    /**
+     * Records one batch. {@code startConcurrency} is the number of batches that ran at its start, including itself, and
+     * {@code hasBacklog} tells whether other work was waiting for its slot.
+     */
+    public void recordCompletion(long serviceNanosPerItem, int startConcurrency, boolean hasBacklog) {
         roundServiceNanos += (double) Math.max(1, serviceNanosPerItem);
+        roundConcurrencySum += startConcurrency;
         wasLimited |= hasBacklog;
         if (++roundSize < Math.max(MIN_ROUND_SIZE, limit)) {
             return;
         }
         double meanServiceNanos = roundServiceNanos / roundSize;
+        double meanConcurrency = roundConcurrencySum / roundSize;
         // Phase 0 halves the limit, phases 1 and 2 drain the batches that started before, and phase 3 measures.
         int phase = ++roundCount < ROUNDS_PER_PROBE ? ROUNDS_PER_PROBE : roundCount % ROUNDS_PER_PROBE;
         unloadedServiceNanos = phase == 3 ? meanServiceNanos : Math.min(unloadedServiceNanos, meanServiceNanos);
+        if (phase > 3 && meanServiceNanos > TOLERANCE * unloadedServiceNanos) {
+            checkReduction(new Round(meanConcurrency, meanServiceNanos));
+        } else {
+            peakRound = EMPTY_ROUND;
+        }
         double gradient =
                 Math.clamp(TOLERANCE * unloadedServiceNanos / meanServiceNanos, 0.5, wasLimited ? TOLERANCE : 1);
         double probeFactor = phase == 0 && wasLimited ? 0.5 : 1;
-        limit = Math.clamp(limit * (phase < 3 ? probeFactor : gradient), minLimit, maxLimit);
+        double lowerBound = Math.min(limit, MIN_CONCURRENCY_SHARE * meanConcurrency);
+        limit = Math.clamp(Math.max(lowerBound, limit * (phase < 3 ? probeFactor : gradient)), minLimit, maxLimit);
         roundServiceNanos = 0;
         roundSize = 0;
+        roundConcurrencySum = 0;
         wasLimited = false;
+    }
+
+    /** Takes the service time of the slow {@code round} as the unloaded one if concurrency is not its cause. */
+    private void checkReduction(Round round) {
+        boolean isHalved = round.concurrency() <= peakRound.concurrency() / 2;
+        // The service time ratio equals the concurrency ratio for a saturated resource, and 1 for others.
+        if (isHalved
+                && round.serviceNanos() / peakRound.serviceNanos()
+                        > Math.sqrt(round.concurrency() / peakRound.concurrency())) {
+            unloadedServiceNanos = round.serviceNanos();
+            // With a backlog, the gradient of this round is TOLERANCE.
+            limit = Math.max(limit, peakRound.concurrency() / TOLERANCE);
+            peakRound = EMPTY_ROUND;
+        } else if (round.concurrency() <= minLimit) {
+            unloadedServiceNanos = round.serviceNanos();
+            peakRound = EMPTY_ROUND;
+        } else if (isHalved
+                || round.concurrency() * round.serviceNanos() > peakRound.concurrency() * peakRound.serviceNanos()) {
+            peakRound = round;
+        }
     }
 }

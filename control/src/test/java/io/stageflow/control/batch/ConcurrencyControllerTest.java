@@ -2,17 +2,74 @@ package io.stageflow.control.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LongSummaryStatistics;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ConcurrencyControllerTest {
     private static final long SERVICE_NANOS = 200_000_000;
 
-    private record Call(long startNanos, long endNanos) {}
+    private record Call(long startNanos, long endNanos, int startConcurrency) {}
+
+    /** A scanner with a FIFO queue, behind a stage with an unlimited backlog. */
+    private static final class ScannerModel {
+        final ConcurrencyController controller = new ConcurrencyController(1, 1024);
+        final SplittableRandom random = new SplittableRandom(1);
+        final PriorityQueue<Call> runningCalls = new PriorityQueue<>(Comparator.comparingLong(Call::endNanos));
+        final ArrayDeque<Call> queuedCalls = new ArrayDeque<>();
+        long nowNanos;
+
+        /** Runs for {@code serviceTimeCount} times {@code serviceNanos}, and returns the latencies of the calls. */
+        LongSummaryStatistics runLoad(int capacity, long serviceNanos, int serviceTimeCount) {
+            LongSummaryStatistics latencies = new LongSummaryStatistics();
+            long deadlineNanos = nowNanos + serviceTimeCount * serviceNanos;
+            while (nowNanos < deadlineNanos) {
+                for (int count = runningCalls.size() + queuedCalls.size(); count < controller.getLimit(); count++) {
+                    queuedCalls.add(new Call(nowNanos, Long.MAX_VALUE, count + 1));
+                }
+                while (runningCalls.size() < capacity && !queuedCalls.isEmpty()) {
+                    Call call = queuedCalls.remove();
+                    long endNanos = nowNanos + random.nextLong(serviceNanos * 3 / 4, serviceNanos * 5 / 4);
+                    runningCalls.add(new Call(call.startNanos(), endNanos, call.startConcurrency()));
+                }
+                Call call = runningCalls.remove();
+                nowNanos = call.endNanos();
+                latencies.accept(nowNanos - call.startNanos());
+                controller.recordCompletion(nowNanos - call.startNanos(), call.startConcurrency(), true);
+            }
+            return latencies;
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8,2", "8,50", "20,2", "20,50", "300,2", "300,50"})
+    void keepsUsingAScannerThatTurnsSlower(int capacity, int slowdownFactor) {
+        ScannerModel scanner = new ScannerModel();
+        scanner.runLoad(capacity, SERVICE_NANOS, 15);
+        LongSummaryStatistics latencies = scanner.runLoad(capacity, slowdownFactor * SERVICE_NANOS, 30);
+        assertThat((double) latencies.getCount() / (30.0 * capacity))
+                .as("utilization")
+                .isGreaterThan(0.8);
+        assertThat(latencies.getAverage()).as("mean latency").isLessThan(2.0 * slowdownFactor * SERVICE_NANOS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1", "1,5", "4,1", "4,5", "20,1", "20,5"})
+    void backsOffFromAScannerThatLosesCapacity(int remainingCapacity, int slowdownFactor) {
+        ScannerModel scanner = new ScannerModel();
+        scanner.runLoad(100, SERVICE_NANOS, 15);
+        long serviceNanos = slowdownFactor * SERVICE_NANOS;
+        scanner.runLoad(remainingCapacity, serviceNanos, 450 / remainingCapacity);
+        assertThat(scanner.runLoad(remainingCapacity, serviceNanos, 100).getAverage())
+                .as("mean latency")
+                .isLessThan(2.0 * slowdownFactor * SERVICE_NANOS);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {2, 20, 300})
@@ -29,13 +86,13 @@ class ConcurrencyControllerTest {
                 long endNanos = Math.max(nowNanos, scannerFreeNanos.remove())
                         + random.nextLong(SERVICE_NANOS * 3 / 4, SERVICE_NANOS * 5 / 4);
                 scannerFreeNanos.add(endNanos);
-                calls.add(new Call(nowNanos, endNanos));
+                calls.add(new Call(nowNanos, endNanos, calls.size() + 1));
             }
             Call call = calls.remove();
             nowNanos = call.endNanos();
             completedCount++;
             totalLatencyNanos += nowNanos - call.startNanos();
-            controller.recordCompletion(nowNanos - call.startNanos(), true);
+            controller.recordCompletion(nowNanos - call.startNanos(), call.startConcurrency(), true);
         }
         assertThat(completedCount / (1500.0 * scannerCapacity))
                 .as("share of the best fixed concurrency")
