@@ -19,10 +19,11 @@ import java.util.concurrent.CompletableFuture;
  * One query to the members of a partition. Owned by the event loop.
  *
  * <p>Any two members cover everything that has two copies, so the third is awaited only briefly, unless the answers
- * leave a gap that is too large for the caller to compute quickly.
+ * leave a gap that is too large for the caller to compute quickly. A slow member is asked only if another is late.
  */
 final class MemberQuery {
     static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(500).toNanos();
     private static final long MIN_GRACE_NANOS = Duration.ofMillis(5).toNanos();
     private static final long GRACE_NANOS_PER_SEQUENCE = 1000;
 
@@ -57,17 +58,39 @@ final class MemberQuery {
                 Futures.handleResult(
                         context.environment(),
                         context.rpc().call(nodeId, DeferredMethods.QUERY_RESULTS, request, TIMEOUT),
-                        reply -> addAnswer(partitionId, reply),
+                        reply -> {
+                            addAnswer(partitionId, reply);
+                            finishCall();
+                        },
                         _ -> {
                             hasTimedOut |= context.getNanoTime() - startNanos >= TIMEOUT.toNanos()
                                     && !context.membership().isSuspected(nodeId);
                             finishCall();
                         });
+            } else {
+                context.environment()
+                        .getEventLoop()
+                        .schedule(HEDGE_DELAY_NANOS, () -> sendHedge(nodeId, partitionId, request));
             }
         }
         if (outstandingCount == 0) {
             completeQuery();
         }
+    }
+
+    /** The call is not in {@code outstandingCount}, so the query never waits for it. */
+    private void sendHedge(int nodeId, int partitionId, Packet<ResultQueryRequest> request) {
+        if (result.isDone() || context.membership().isSuspected(nodeId)) {
+            return;
+        }
+        Futures.handleResult(
+                context.environment(),
+                context.rpc().call(nodeId, DeferredMethods.QUERY_RESULTS, request, TIMEOUT),
+                reply -> {
+                    addAnswer(partitionId, reply);
+                    checkCompletion();
+                },
+                _ -> {});
     }
 
     private void addAnswer(int partitionId, Packet<ResultQueryResponse> reply) {
@@ -77,11 +100,15 @@ final class MemberQuery {
                 coverage,
                 reply.attachments().getFirst(),
                 new DeferredStore.Partition(partitionId, reply.message().getLossGeneration())));
-        finishCall();
     }
 
     private void finishCall() {
-        if (--outstandingCount == 0 || uncovered.isEmpty()) {
+        outstandingCount--;
+        checkCompletion();
+    }
+
+    private void checkCompletion() {
+        if (outstandingCount == 0 || uncovered.isEmpty()) {
             completeQuery();
         } else if (outstandingCount == 1 && answers.size() >= 2) {
             long gapCount =

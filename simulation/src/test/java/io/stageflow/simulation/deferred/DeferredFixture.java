@@ -9,6 +9,7 @@ import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.partition.PartitionOutputs;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReference;
@@ -49,6 +50,8 @@ final class DeferredFixture {
 
     /** By node id. Empty if the stage keeps no results. */
     final Map<Integer, SequenceStore> stores = new HashMap<>();
+
+    final Map<Integer, PeerHealth> peerHealthByNodeId = new HashMap<>();
 
     private final ClusterMap map;
     private final boolean keepsResults;
@@ -119,6 +122,7 @@ final class DeferredFixture {
         MembershipService membership = new MembershipService(
                 environment, rpc, new ClusterMap(map.epoch(), map.nodes(), map.copysets(), List.of(0), 0));
         membership.startHeartbeats();
+        peerHealthByNodeId.put(environment.getNodeId(), membership.getPeerHealth());
         Replica replica = new Replica(environment);
         DeferredRunner runner = new DeferredRunner(
                 environment,

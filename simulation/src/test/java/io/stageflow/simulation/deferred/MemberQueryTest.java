@@ -3,9 +3,13 @@ package io.stageflow.simulation.deferred;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stageflow.control.peer.HealthReport;
+import io.stageflow.control.peer.NodeCondition;
+import io.stageflow.core.util.SequenceSet;
 import io.stageflow.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class MemberQueryTest {
@@ -19,6 +23,40 @@ class MemberQueryTest {
         assertThat(fixture.findQueryGaps(2)).isEmpty();
         delayQueries(1);
         assertThatThrownBy(() -> fixture.findQueryGaps(2)).hasStackTraceContaining("live members did not answer");
+    }
+
+    @Test
+    void asksSlowMemberIfUnsuspectedMemberDoesNotAnswer() {
+        assertQueryEndsEarlyWithSlowMember(() -> delayQueries(0));
+    }
+
+    @Test
+    void asksSlowMemberIfAnotherMemberHasJustPaused() {
+        assertQueryEndsEarlyWithSlowMember(() -> fixture.cluster.getMachine(0).pause());
+    }
+
+    @Test
+    void skipsSlowMemberIfBothOthersAnswer() {
+        AtomicInteger queryCount = new AtomicInteger();
+        Objects.requireNonNull(fixture.stores.get(1)).onQuery = queryCount::incrementAndGet;
+        assertQueryEndsEarlyWithSlowMember(() -> {});
+        fixture.simulation.advanceTime(Duration.ofSeconds(2));
+        assertThat(queryCount).hasValue(0);
+    }
+
+    /** Node 2 queries while node 1 is slow, and no member has processed the last output. */
+    private void assertQueryEndsEarlyWithSlowMember(Runnable injectFault) {
+        fixture.emitOutputs(100, 1);
+        fixture.awaitTwoCopies(Duration.ofSeconds(30));
+        fixture.lastSequence++;
+        injectFault.run();
+        Objects.requireNonNull(fixture.peerHealthByNodeId.get(2))
+                .recordReport(1, new HealthReport(0, 0, 0, 0, 0, NodeCondition.SLOW));
+        long startNanos = fixture.simulation.getNanoTime();
+        assertThat(fixture.findQueryGaps(2))
+                .containsExactly(new SequenceSet.Range(fixture.lastSequence, fixture.lastSequence + 1));
+        assertThat(Duration.ofNanos(fixture.simulation.getNanoTime() - startNanos))
+                .isLessThan(Duration.ofSeconds(2));
     }
 
     private void delayQueries(int nodeId) {
