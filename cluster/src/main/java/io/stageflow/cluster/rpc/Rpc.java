@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -66,7 +67,7 @@ public final class Rpc implements Transport.Receiver {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Rpc.class);
 
-    /** One-way, with the id of the request. A node without this method ignores it. */
+    /** One-way, with the id of the request. */
     private static final RpcMethod<Int64Value, Int64Value> REPORT_DROPPED_RESPONSE =
             new RpcMethod<>(140, "rpc.reportDroppedResponse", Int64Value.parser(), Int64Value.parser());
 
@@ -88,6 +89,7 @@ public final class Rpc implements Transport.Receiver {
      */
     private final Map<Integer, SequencedMap<Long, Long>> retryQueues = new HashMap<>();
 
+    private BooleanSupplier mayReportDrops = () -> false;
     private int delayedReportCount;
     private long nextRequestId;
     private Runnable exclusionListener = () -> {};
@@ -288,7 +290,7 @@ public final class Rpc implements Transport.Receiver {
                 } else if (requestId != 0) {
                     boolean isSent =
                             sendPacket(senderNodeId, RpcHeader.newBuilder().setRequestId(requestId), response);
-                    if (!isSent && registration.method().isReadOnly()) {
+                    if (!isSent && registration.method().isReadOnly() && mayReportDrops.getAsBoolean()) {
                         reportDroppedResponse(senderNodeId, requestId, RETRY_DELAY_NANOS);
                     }
                 }
@@ -296,6 +298,13 @@ public final class Rpc implements Transport.Receiver {
         } catch (UnavailableException | UncheckedIOException failure) {
             reportFailure(senderNodeId, requestId, failure);
         }
+    }
+
+    /**
+     * Dropped responses are reported only while {@code condition} holds, which means that all nodes know the report.
+     */
+    public void setDropReportCondition(BooleanSupplier condition) {
+        mayReportDrops = condition;
     }
 
     /** The report can meet the same full backlog as the response. It is then repeated after {@code delayNanos}. */

@@ -114,6 +114,19 @@ class UidValidityTest {
         assertThat(client.runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH 2 5 6 " + expectedCopyUid + "\n");
     }
 
+    @Test
+    void importWithoutAReservationGetsANewUidValidityAcrossAReplay() throws IOException {
+        fixture.runtime.getKeyedClient().setReplayCount(1);
+        uploadMessage(createImport(2, 0, 0));
+        fixture.runtime.getKeyedClient().setReplayCount(2);
+        uploadMessage(createImport(5, 2, 0));
+        uploadMessage(createImport(6, 5, 0));
+        client.runCommand("COPY 1 Imported");
+
+        assertThat(readUidValidity("Imported")).isGreaterThan(77);
+        assertThat(client.runCommand("STATUS Imported (MESSAGES)")).contains("MESSAGES 4");
+    }
+
     @ParameterizedTest
     @CsvSource({"2, 0, 2 5", "3, 5, 2 5", "3, 0, 1048577 1048578"})
     void replayRestoresUploadsWhoseFolderOrPreviousMessageIsLost(
