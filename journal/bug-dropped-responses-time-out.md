@@ -8,7 +8,7 @@ backlog, here 2.4 MiB, and `Rpc` ignored that. The caller repeated the queries a
 
 **Fix.** For `raft.query`, reads of the message log and queries of deferred stores, `Rpc` reports a dropped response to the caller
 (`rpc.reportDroppedResponse`). The caller repeats those requests one at a time per peer, within the original timeout. Its user sees no
-failure, so it suspects no peer. The report is one-way, and a node without the method ignores it.
+failure, so it suspects no peer. The report is one-way, and is sent from cluster format 2 on.
 An error response was rejected as a fix: `ReplicaSelector` would count it against the peer, and fail a read after two of them.
 
 **Failed attempt.** Without a pause between repetitions, 76 of 120 queries were answered in time when small frames shared the backlog.

@@ -5,7 +5,8 @@
 **Cause.** curl sends the query's UTF-8 bytes unescaped, and Netty reads the request line as ISO-8859-1. The check of the encoding accepted those
 bytes, but only `%XX` sequences were decoded as UTF-8. The admin API read its parameters in the same way.
 
-**Fix.** Both decode the request target as UTF-8 first. The admin API's HTTP server still answers 400 for some unescaped bytes.
+**Fix.** Both check the encoding and escape the raw bytes first. The first fix decoded those bytes separately, so a partly escaped character still named
+another key (XM3, from a second tester; `decodesAPartlyEscapedCharacter`). The admin API's HTTP server still answers 400 for some unescaped bytes.
 
 **Test.** `HttpFrontEndTest.passesWholeQueryValuesToTheRoute` failed before the fix. `AdminServerTest` has the same case.
 

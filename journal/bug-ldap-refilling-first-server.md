@@ -6,14 +6,16 @@ if it had made no lookup during the outage, or had restarted since.
 **Cause.** The [comparison of `contextCSN`](bug-ldap-replica-stays-preferred.md) ran only before a return to an earlier server.
 A node starts with the first server, and its pool reconnects without a failover.
 
-**Fix.** With several `urls`, each new pooled connection reads `contextCSN`. If there is none, the connection is rejected when another server has one.
-It is also rejected when another server does not answer, and an earlier check of this server saw one on either.
-Rejected on paper: a check in the periodic probe, which leaves 5 s of 550.
+**Fix.** With several `urls`, each new pooled connection reads `contextCSN`. If the server has shown one before and has none now, the connection is rejected
+while another server has one or does not answer. Rejected on paper: a check in the periodic probe, which leaves 5 s of 550.
 
-**Tests.** `LdapFailbackTest.skipsARefillingFirstServerAfterAStart` and `skipsAServerThatWasRebuiltBetweenTwoLookups` failed before the fix.
-In the tester's case with real slapd, all three nodes now answer 250 throughout.
+**Failed attempt (XS1).** The first version rejected every server without `contextCSN` if another had one, and passed the whole original script. A second tester
+hid the attribute on the provider alone. All nodes then used the lagging consumer, answered 550 for new users, and 451 once it stopped.
 
-**Cost.** A new connection makes one read per level of `base_dn` at most. In a directory without `contextCSN` it also connects to the other servers,
-and waits for the timeout of each that hangs. If only some servers show `contextCSN` to `bind_dn`, their outage can cause 451 although the others run.
+**Tests.** `LdapFailbackTest.skipsAServerThatWasRebuiltBetweenTwoLookups` failed before the fix. `usesAFirstServerThatHidesItsChangeNumber` has the case of XS1.
 
-**What remains (CM6).** A node trusts a refilling server if it is the only one of `urls`, or if the node starts while all others are down.
+**Cost.** A new connection makes one read per level of `base_dn` at most.
+
+**Still open.** A node that starts during the refill trusts the server: `skipsARefillingFirstServerAfterAStart` is an expected failure. It sees the same answers as in XS1,
+so only a new setting could satisfy both tests. A refill ends, while XS1 lasts and breaks a setup that worked.
+A node also trusts a refilling server if it is the only one of `urls` (CM6).

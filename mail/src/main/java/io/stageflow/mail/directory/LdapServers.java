@@ -57,7 +57,7 @@ final class LdapServers implements AutoCloseable {
         private final LDAPURL url;
         private final BindRequest bindRequest;
         private final String baseName;
-        /** Whether this server or another one had a contextCSN. Decides while another server does not answer. */
+        /** Whether this server has shown a contextCSN. One that never has may be hiding it from {@code bindRequest}. */
         private volatile boolean isChangeNumberExpected;
 
         RefillCheck(LDAPURL url, BindRequest bindRequest, String baseName) {
@@ -75,15 +75,17 @@ final class LdapServers implements AutoCloseable {
                 isChangeNumberExpected = true;
                 return;
             }
-            boolean isRefilling =
-                    servers.stream().filter(server -> !server.url.equals(url)).anyMatch(this::probeChangeNumber);
+            boolean isRefilling = isChangeNumberExpected
+                    && servers.stream()
+                            .filter(server -> !server.url.equals(url))
+                            .anyMatch(this::probeChangeNumber);
             isChangeNumberExpected = isRefilling;
             if (isRefilling) {
                 throw new LDAPException(ResultCode.UNAVAILABLE, "url=%s has no contextCSN".formatted(url));
             }
         }
 
-        /** Does not use the pool of {@code server}, whose check would call this server again. */
+        /** True if {@code server} does not answer. Does not use its pool, whose check would call this server again. */
         private boolean probeChangeNumber(Server server) {
             try (LDAPConnection connection = server.pool.getServerSet().getConnection()) {
                 if (bindRequest != null) {
@@ -91,7 +93,7 @@ final class LdapServers implements AutoCloseable {
                 }
                 return hasChangeNumber(connection);
             } catch (LDAPException _) {
-                return isChangeNumberExpected;
+                return true;
             }
         }
 
