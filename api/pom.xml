@@ -20,5 +20,11 @@
       <artifactId>netty-transport-classes-epoll</artifactId>
       <optional>true</optional>
     </dependency>
+    <dependency>
+      <groupId>io.stageflow</groupId>
+      <artifactId>stageflow-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

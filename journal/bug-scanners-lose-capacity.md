@@ -1,0 +1,12 @@
+# When all scanners lose most of their capacity, mail waits over a minute (SC1, open)
+
+**Found by** a developer, while fixing [CG2](bug-concurrency-collapses-on-slow-service.md). The bug is older than that fix.
+Three nodes received 30 messages/s, and each scan took 0.5 s. A proxy in front of clamd then cut each node to three concurrent calls, pings included.
+The p99 to the mailbox was 61.5 s or more in three runs, against a promise of 30 s. In two of them, two nodes still had a concurrency limit above 40 after 40 s.
+
+**Likely cause**, from the code. `StageRunner` isolates a blocking call after 5 s: it gives the slot to another call, and never measures the isolated one.
+Calls that fail at once, after a ping has timed out, count as fast calls and raise the limit.
+
+**Test.** `ServiceCapacityLossTest.boundsLatencyAfterTheScannerLosesCapacity` is an expected failure. It runs `StageRunner` on a virtual clock
+against a model of a scanner that drops from 20 threads to 3, with at most 120 pending items. The p99 is 47 s. The control has 3 threads from the start, and a p99 of 20 s.
+The model has one node, a fixed admission window and no hedging. Its result depends on the parameters: a drop from 100 threads gives 28 s.
