@@ -10,3 +10,12 @@ Calls that fail at once, after a ping has timed out, count as fast calls and rai
 **Test.** `ServiceCapacityLossTest.boundsLatencyAfterTheScannerLosesCapacity` is an expected failure. It runs `StageRunner` on a virtual clock
 against a model of a scanner that drops from 20 threads to 3, with at most 120 pending items. The p99 is 47 s. The control has 3 threads from the start, and a p99 of 20 s.
 The model has one node, a fixed admission window and no hedging. Its result depends on the parameters: a drop from 100 threads gives 28 s.
+
+**Attempts**, none of which is in the product. The table gives the model's p99 in seconds, with at most 120 pending items.
+
+| Change to `StageRunner` | From 20 threads | From 100 threads |
+|---|---|---|
+| None | 47 | 28 |
+| A: report an isolated call to the concurrency controller as a call of 5 s | 62 | 82 |
+| B: do not report a batch with an `Unavailable` result to that controller | 22 | 22 |
+| A and B | 112 | 40 |
