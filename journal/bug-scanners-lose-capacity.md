@@ -19,3 +19,6 @@ The model has one node, a fixed admission window and no hedging. Its result depe
 | A: report an isolated call to the concurrency controller as a call of 5 s | 62 | 82 |
 | B: do not report a batch with an `Unavailable` result to that controller | 22 | 22 |
 | A and B | 112 | 40 |
+
+B meets the bound in the model, but has run neither on real processes nor against the other tests. It is the change to try next.
+A makes the result worse, so the model supports only the second of the likely causes.
