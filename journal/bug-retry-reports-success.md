@@ -10,6 +10,9 @@ After 60 s it reports the partition as not counted, and the command exits with 1
 **Regression (XM1).** The first version waited after each page. A second tester's retry of 18,000 items then took 187 s instead of 16 s, timed out, and printed
 the count of its repetition. With 64 pages per wait, the same script takes 16 s. No unit test covers that time.
 
+**A lost response (XQ1).** A third tester killed the serving node. The command repeated its request on another, which found no items while they were in the outbox,
+and exited with 0. It now fails with "the outcome is unknown" (`AdminServerTest.repeatsNoRetryOfFailedItemsAfterALostResponse`).
+
 **Test.** `GraphFailureTest.retryReturnsTheItemsThatFailAgainInAnEdge` failed before the fix.
 
 **Cost.** One more query for each page of 32 items, which scans the outbox. Every 64 pages wait for the outbox's next progress report.

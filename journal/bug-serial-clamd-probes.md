@@ -23,6 +23,9 @@
 
 **Test.** `ExternalScanStageTest.sharesProbesThatRunDuringTheFirstScans` failed before the fix. The tester's case now accepts all 900, with a p99 of 16.7 s.
 
-**Cost.** A scan that probes has four connections at once, and a failed probe fails each scan that waits for it.
+**Cost.** A scan that probes has four connections at once. A probe that hangs delays every scan until its timeout: the p99 was 12 s instead of 1 s.
+
+**Regression (XS3).** A second tester failed two probes per node. The failure counted against each waiting message, and 7 or 8 of 400 clean ones went to Junk.
+A scan whose shared probes fail now runs its own (`repeatsSharedProbesThatFailed`).
 
 **What remains.** By the code, a scan that itself takes over 5 s is still not measured, so such scans do not raise the concurrency.

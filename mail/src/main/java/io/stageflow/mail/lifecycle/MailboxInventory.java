@@ -131,7 +131,8 @@ public record MailboxInventory(
             long lastSourceUid = request.getFolder().getImportProgress().getLastSourceUid();
             if (request.getPreviousUid() == 0 && lastSourceUid > 0) {
                 page.addAllAbsentSourceUids(SequenceSets.computeIntersection(
-                                AbsentSourceUids.fetchUids(client, folderId),
+                                readAbsentSourceUids(
+                                        client, folderId, request.getFolder().getLastUid()),
                                 SequenceSets.createRange(1, lastSourceUid + 1))
                         .toDeltas());
             }
@@ -148,6 +149,18 @@ public record MailboxInventory(
             requireDeletedFolder(rejection);
         }
         return page.build();
+    }
+
+    /** Includes those of the messages above {@code lastUid}, which an import has added since the summary. */
+    private static SequenceSet readAbsentSourceUids(MailboxClient client, int folderId, long lastUid) {
+        SequenceSet absentUids = AbsentSourceUids.fetchUids(client, folderId);
+        MailboxClient.splitBatches(SequenceSets.computeIntersection(
+                        client.readUids(folderId), SequenceSets.createRange(lastUid + 1, Long.MAX_VALUE)))
+                .flatMap(batch -> client.readMessages(folderId, batch).getMessagesList().stream())
+                .mapToLong(StoredMessage::getSourceUid)
+                .filter(sourceUid -> sourceUid > 0)
+                .forEach(absentUids::add);
+        return absentUids;
     }
 
     /** Reads at the lowest priority. */

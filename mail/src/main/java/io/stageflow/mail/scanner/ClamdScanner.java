@@ -58,7 +58,7 @@ public final class ClamdScanner implements ExternalScanner {
                     || alert.startsWith(ClamdProbe.ENCRYPTION_ALERT_PREFIX);
             status = (isSkipped ? "Unscanned (" : "Infected (") + alert + ")";
         } else {
-            List<String> missingOptions = awaitResult(startProbesIfDue());
+            List<String> missingOptions = awaitMissingOptions();
             status = missingOptions.isEmpty()
                     ? "Clean"
                     : "Unverified (clamd lacks %s)".formatted(String.join(", ", missingOptions));
@@ -97,6 +97,17 @@ public final class ClamdScanner implements ExternalScanner {
             Thread.startVirtualThread(task);
         }
         return run.missingOptions();
+    }
+
+    /** A failure of the shared probes would otherwise count against every waiting message. */
+    private List<String> awaitMissingOptions() throws IOException {
+        try {
+            return awaitResult(startProbesIfDue());
+        } catch (ClosedByInterruptException interruption) {
+            throw interruption;
+        } catch (IOException _) {
+            return listMissingOptions();
+        }
     }
 
     private List<String> listMissingOptions() throws IOException {

@@ -2,8 +2,11 @@ package io.stageflow.mail.imap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.lifecycle.MailboxInventory;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.MaildirImporter;
+import io.stageflow.mail.proto.MessagePageRequest;
 import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -95,6 +98,25 @@ class ChangedMaildirTest {
         assertMessageCount("Archive", 1);
         assertMessageCount("Archive-9", 2);
         assertMessageCount("Trash", 3);
+    }
+
+    @Test
+    void listingKeepsAUidAbsentThatWasImportedAfterItsSummary() throws Exception {
+        importMaildir();
+        MailboxInventory inventory = new MailboxInventory(null, fixture.requests, null, null, null);
+        var summary = inventory.summarizeMailbox(ImapFixture.USER).getFolders(0).getSummary();
+        writeFolder("", 7, 1, 2, 4);
+        importMaildir();
+
+        var listing = inventory.listMessages(MessagePageRequest.newBuilder()
+                .setMailbox(ImapFixture.USER)
+                .setFolder(summary)
+                .build());
+
+        assertThat(listing.getMessagesCount()).isEqualTo(2);
+        assertThat(SequenceSet.fromDeltas(listing.getAbsentSourceUidsList()).contains(1))
+                .as("source UID 1 is absent")
+                .isTrue();
     }
 
     @Test

@@ -143,6 +143,28 @@ class ExternalScanStageTest {
     }
 
     @Test
+    void repeatsSharedProbesThatFailed() throws Exception {
+        try (ServerSocket listener = new ServerSocket(0, 16, address.getAddress())) {
+            listener.setSoTimeout(8000);
+            FutureTask<String> scan = startScan(createStage(new ClamdScanner(listener.getLocalSocketAddress())));
+            String streamEnd = "\0\0\0\0";
+            answerRequest(listener, "text\r\n" + streamEnd, "stream: OK\0");
+            // Lets the scan wait for the probes before they fail.
+            Thread.sleep(200);
+            for (String response : List.of("ERROR\0", "stream: OK\0")) {
+                List<Socket> connections = new ArrayList<>();
+                while (connections.size() < ClamdProbe.createProbes().size()) {
+                    connections.add(listener.accept());
+                }
+                for (Socket connection : connections) {
+                    answerConnection(connection, "\n" + streamEnd, response);
+                }
+            }
+            assertThat(scan.get()).contains("Unverified");
+        }
+    }
+
+    @Test
     void reportsAWorkerCrashUnlessEveryScanCrashes() throws Exception {
         try (ServerSocket listener = new ServerSocket(0, 8, address.getAddress())) {
             listener.setSoTimeout(8000);
@@ -173,7 +195,11 @@ class ExternalScanStageTest {
     }
 
     private static void answerRequest(ServerSocket listener, String requestSuffix, String response) throws IOException {
-        try (Socket connection = listener.accept()) {
+        answerConnection(listener.accept(), requestSuffix, response);
+    }
+
+    private static void answerConnection(Socket connection, String requestSuffix, String response) throws IOException {
+        try (connection) {
             StringBuilder request = new StringBuilder();
             while (!request.toString().endsWith(requestSuffix)) {
                 request.appendCodePoint(connection.getInputStream().read());

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A client for the admin API. It tries its nodes in turn; all routes are idempotent. */
+/** A client for the admin API. It tries its nodes in turn, and repeats a request whose response is lost. */
 public final class AdminClient implements AutoCloseable {
     /** One attempt of a request. */
     public interface Call<T> {
@@ -34,6 +34,9 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+
+    /** A repetition of these requests would not count the items that the first attempt has taken. */
+    private static final String UNREPEATABLE_PATH_PREFIX = "/failed-items/";
 
     private static final byte[] NO_BODY = {};
 
@@ -87,11 +90,13 @@ public final class AdminClient implements AutoCloseable {
         for (URI url : Stream.concat(Stream.ofNullable(preferredUrl), urls.stream())
                 .distinct()
                 .toList()) {
+            boolean isSent = false;
             try {
                 if (!url.equals(preferredUrl)) {
                     // A paused node accepts connections, and would use up the whole request timeout.
                     sendHttpRequest("GET", url.resolve("/ready"), NO_BODY, PROBE_TIMEOUT);
                 }
+                isSent = true;
                 HttpResponse<byte[]> response = sendHttpRequest(method, url.resolve(target), body, REQUEST_TIMEOUT);
                 lastAnsweredUrl = url;
                 if (response.statusCode() != 200) {
@@ -102,6 +107,10 @@ public final class AdminClient implements AutoCloseable {
                 return response.body();
             } catch (IOException failure) {
                 lastFailure = url + ": " + failure;
+                if (isSent && target.startsWith(UNREPEATABLE_PATH_PREFIX)) {
+                    throw new UserError(
+                            "the outcome is unknown, and the request may still be running; " + lastFailure, failure);
+                }
             }
         }
         throw createTemporaryError("no node answered; " + lastFailure);

@@ -1,5 +1,6 @@
 package io.stageflow.server.admin;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -154,7 +155,7 @@ public final class AdminServer implements AutoCloseable {
                             URLDecoder.decode(RequestTargets.escapeTarget(pair.substring(name.length() + 1)), UTF_8)),
                     "the value must not be null");
         } catch (Exception failure) {
-            throw new UserError(pair + ": " + failure.getMessage(), failure);
+            throw new UserError(new String(pair.getBytes(ISO_8859_1), UTF_8) + ": " + failure.getMessage(), failure);
         }
     }
 

@@ -57,6 +57,40 @@ class AdminServerTest {
     }
 
     @Test
+    void repeatsNoRetryOfFailedItemsAfterALostResponse() throws Exception {
+        try (var otherServer = new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)) {
+            server.setDefaultRoute(exchange -> {
+                if (exchange.getRequestMethod().equals("POST")) {
+                    exchange.close();
+                }
+                return AdminServer.Response.createJson(200, 1);
+            });
+            otherServer.setDefaultRoute(_ -> AdminServer.Response.createJson(200, 0));
+            List<URI> urls = List.of(
+                    URI.create("http://127.0.0.1:" + server.start()),
+                    URI.create("http://127.0.0.1:" + otherServer.start()));
+            try (AdminClient client = new AdminClient(urls, null)) {
+                assertThatThrownBy(() ->
+                                client.sendRequest("POST", "/failed-items/retry", Map.of("id", "all"), Integer.class))
+                        .hasMessageContaining("the outcome is unknown");
+                assertThat(client.sendRequest("POST", "/reload", Map.of(), Integer.class))
+                        .isZero();
+            }
+        }
+    }
+
+    @Test
+    void quotesAnUnescapedParameterInItsError() throws IOException {
+        server.addRoute(
+                "POST",
+                "/number",
+                exchange -> AdminServer.Response.createJson(
+                        200, AdminServer.getParameter(exchange, "id", Integer::parseInt)));
+        assertThat(sendRequest(server.start(), "/number?id=josé", "Host: localhost"))
+                .contains(" 400 ", "id=josé");
+    }
+
+    @Test
     void requiresTheTokenOnLoopback(@TempDir Path directory) throws Exception {
         NodeCredentials credentials = new NodeCredentials(NodeCredentials.issueCredentials(directory, "localhost"));
         try (var secureServer =
