@@ -6,7 +6,7 @@ Other mail waited up to 58 s, and 69 s before that fix. If the slow scans succee
 **Cause.** `ConcurrencyController` takes the lowest mean of eight calls as the unloaded service time, so each round with one slow call halves the limit.
 Why failures add so much more was not traced.
 
-**Not fixed.** No change was built. A minimum limit of 8 would overload a scanner with one thread. The median of a round is the next thing to try,
-but it changes how every blocking stage backs off.
+**Failed attempt.** With the median of a round, the test below passes, but the smallest scanner of `saturatesScannerWithoutLongQueue` has a mean latency of 466 ms,
+against a limit of 400 ms. Rejected on paper: a minimum limit of 8, which would overload a scanner with one thread.
 
 **Test.** `VariableServiceTimeTest.keepsConcurrencyIfEveryEleventhCallIsSlow` is an expected failure. Its control has constant times with the same mean.
