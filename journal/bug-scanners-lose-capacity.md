@@ -20,5 +20,5 @@ The model has one node, a fixed admission window and no hedging. Its result depe
 | B: do not report a batch with an `Unavailable` result to that controller | 22 | 22 |
 | A and B | 112 | 40 |
 
-B meets the bound in the model, but has run neither on real processes nor against the other tests. It is the change to try next.
+B meets the bound in the model, but not on real processes: the p99 was 67 s and at least 43 s in two runs. So the model lacks part of the cause.
 A makes the result worse, so the model supports only the second of the likely causes.
