@@ -7,14 +7,16 @@ they never lost one. The node therefore keeps its disk, and its streams stay ope
 
 The fixes were kept, because the earlier answer could lose mail, while this one only delays an operator.
 
-**Partial fix.** A process that has once copied a pair completely holds every acknowledged record of it, so a later gap of its peer hides nothing from it.
-Other processes [name that peer](bug-drain-drops-unreadable-copy.md#the-end-of-the-move) in `StorageReport`. From format 2, `check-stop` refuses only
-if a partner does, and a node whose moves have ended deletes its segments despite a gap.
+**Failed attempt.** It assumed that a process which has once copied a pair completely holds every acknowledged record of it.
+Other processes [name a peer with a gap](bug-drain-drops-unreadable-copy.md#the-end-of-the-move) in `StorageReport`. From format 2, `check-stop` refused only
+if a partner did, and a node whose moves had ended deleted its segments despite a gap. An independent tester then lost a message on real nodes in two ways:
 
-**Still open.** A partner that restarts with the node, or after it, cannot prove that its disk was not rolled back, so both commands still wait.
-The node's streams stay open in either case.
+- A running partner's copy was damaged after its comparison ([XL2](bug-repair-overwrites-hidden-copy.md)).
+- A wiped partner ran an unreleased build that has format 2 but names no peer (XL3).
+
+Both guards are unconditional again. `check-stop` also still refuses a node that a partner names.
 
 `cluster start` also waited for those streams, and stopped all nodes after two minutes. That part is fixed: `takeover_unsealed_streams` omits a stream
 whose visible records are delivered and that only a gap keeps open.
 
-**Tests.** `LastingIndexGapTest` has that case, `check-stop`, a drain, and the expected failure after a partner's restart.
+**Tests.** `LastingIndexGapTest` has that case, and the expected failures for `check-stop` and a drain.

@@ -193,8 +193,8 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         membership.getMap().listCopysets(environment.getNodeId()).stream()
                 .flatMap(copyset -> listUnreadableMoveSources(copyset.copysetId()).stream())
                 .distinct()
-                .forEach(nodeId ->
-                        problems.add("a slot move to this node awaits the end of a read error on nodeId=" + nodeId));
+                .forEach(nodeId -> problems.add("a slot move to this node awaits the end of a read error on nodeId="
+                        + nodeId + "; if that node is down, start it or declare it lost"));
         replay.describeProblem().ifPresent(problems::add);
         replicas.stream()
                 .flatMap(status -> Stream.ofNullable(status.incompatibility()))

@@ -5,7 +5,6 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.repair.PairVerifier;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
-import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.proto.StorageReport;
 import io.stageflow.cluster.membership.proto.StorageRequest;
@@ -127,7 +126,7 @@ public final class StopCheck {
     private static List<String> evaluateReports(
             ClusterMap map, int nodeId, boolean discardsDisk, Map<Integer, StorageReport> reports) {
         List<String> obstacles = new ArrayList<>();
-        if (discardsDisk && mayHideBodies(map, nodeId, reports)) {
+        if (discardsDisk && mayHideBodies(nodeId, reports)) {
             obstacles.add("a read error on nodeId=" + nodeId + " may hide bodies that its partners lack");
         }
         if (reports.values().stream().anyMatch(report -> report.getMapEpoch() != map.epoch())) {
@@ -169,14 +168,13 @@ public final class StopCheck {
         return obstacles;
     }
 
-    /** An intact partner that does not name {@code nodeId} copied all their shared batches before its index gap. */
-    private static boolean mayHideBodies(ClusterMap map, int nodeId, Map<Integer, StorageReport> reports) {
+    /** An index gap counts even if no partner names {@code nodeId}: a partner can lose a batch that it has copied. */
+    private static boolean mayHideBodies(int nodeId, Map<Integer, StorageReport> reports) {
         return reports.values().stream()
                         .anyMatch(report ->
                                 report.getUnreadableSourceNodeIdsList().contains(nodeId))
-                || (map.formatVersion() < FormatVersions.FORMAT_2
-                        && reports.getOrDefault(nodeId, StorageReport.getDefaultInstance())
-                                .getHasIndexGap());
+                || reports.getOrDefault(nodeId, StorageReport.getDefaultInstance())
+                        .getHasIndexGap();
     }
 
     private static String describeMember(@Nullable StorageReport report) {

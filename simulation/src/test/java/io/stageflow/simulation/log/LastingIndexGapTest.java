@@ -33,6 +33,9 @@ class LastingIndexGapTest {
     }
 
     @Test
+    @ExpectedFailure(
+            issue = "WZ1",
+            message = "but was: [\"a read error on nodeId=1 may hide bodies that its partners lack\"]")
     void checkStopAllowsTheReplacementOfTheDisk() {
         assertDiskReplaceable();
 
@@ -41,6 +44,7 @@ class LastingIndexGapTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "WZ1", message = "timeout; problems=[[], [refusing requests: not_ready], [], []]")
     void drainEnds() {
         cluster.joinMachine();
         cluster.runCall(node -> node.getAdministration().drainNode(1));

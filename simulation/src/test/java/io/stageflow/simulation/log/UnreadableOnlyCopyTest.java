@@ -118,11 +118,42 @@ class UnreadableOnlyCopyTest {
         cluster.assertReadable(elements.subList(1, elements.size()));
     }
 
+    @Test
+    void repairStoresNoZerosForAHiddenOnlyCopy() {
+        hideCopyAndCorruptPartner();
+        holder.getDisk().endReadErrors();
+        cluster.simulation.advanceTime(Duration.ofSeconds(20));
+
+        cluster.assertReadable(elements);
+    }
+
+    @Test
+    void drainKeepsAHiddenCopyThatARunningPartnerHasLost() {
+        hideCopyAndCorruptPartner();
+        assertThat(listObstacles()).contains("a read error on nodeId=1 may hide bodies that its partners lack");
+        drainHolder();
+
+        holder.getDisk().endReadErrors();
+        cluster.waitUntil(() -> holder.getNode().getLog().isEvacuated());
+
+        cluster.assertReadable(elements);
+    }
+
+    private void hideCopyAndCorruptPartner() {
+        holder.kill();
+        holder.replaceKeyValueStore(null);
+        holder.getDisk().makeSectorUnreadable(SEGMENT_PATH, 0);
+        cluster.machines.getMachine(2).getDisk().flipBit(SEGMENT_PATH, BODY_SIZE_BYTES / 2);
+        holder.start();
+        cluster.simulation.advanceTime(Duration.ofSeconds(20));
+    }
+
     private boolean isMoveWaiting() {
         return cluster.machines
                 .getNode(3)
                 .listProblems()
-                .contains("a slot move to this node awaits the end of a read error on nodeId=1");
+                .contains("a slot move to this node awaits the end of a read error on nodeId=1;"
+                        + " if that node is down, start it or declare it lost");
     }
 
     private void drainHolder() {

@@ -8,7 +8,6 @@ import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogIndex;
 import io.stageflow.cluster.log.store.LogReplica;
 import io.stageflow.cluster.membership.ClusterMap;
-import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
 import java.util.List;
@@ -118,9 +117,7 @@ public final class LogCompactor {
         if (isEvacuated || map.holdsData(context.getNodeId())) {
             return CompletableFuture.completedFuture(null);
         }
-        // From format 2, no move ends while an index gap of its source may hide a batch that the members lack.
-        if (map.formatVersion() < FormatVersions.FORMAT_2
-                && context.store().listSegmentIds().stream().anyMatch(context.store().indexGaps::isRetained)) {
+        if (context.store().listSegmentIds().stream().anyMatch(context.store().indexGaps::isRetained)) {
             LOGGER.warn("This node has no slot, but keeps its segments because a read error may hide an only copy");
             return CompletableFuture.completedFuture(null);
         }

@@ -208,6 +208,15 @@ public final class LogMaintenance {
         Copyset copyset = context.getMap().copysets().get(first.copysetId());
         List<Integer> moveSourceIds =
                 copyset.isMoveTarget(context.getNodeId()) ? copyset.listPairSources(first.excludedSlot()) : List.of();
+        if (isFinished(batch) && context.store().indexGaps.hasGap() && BodyUnreadableException.isUnreadable(failure)) {
+            // Zeros would replace an intact local copy that the gap may hide.
+            Set<Integer> holderIds = new TreeSet<>(first.listNodeIds(context.getMap()));
+            holderIds.addAll(moveSourceIds);
+            holderIds.remove(context.getNodeId());
+            holderIds.forEach(nodeId -> sourceListener.accept(new UnreadableSources.Source(
+                    nodeId, first.excludedSlot(), first.messageId().streamId())));
+            return CompletableFuture.completedFuture(null);
+        }
         if (isFinished(batch) && moveSourceIds.isEmpty()) {
             return storeIncompleteBatch(batch);
         }
