@@ -11,5 +11,6 @@
 **Test.** `RepeatedRestoreTest.clusterRestoreKeepsALaterSubscriptionToJunk`.
 
 **Not changed.** If the snapshot has no folder of the mailbox, because even INBOX was unused, every run counts as the first.
+`RepeatedRestoreTest.clusterRestoreKeepsALaterSubscriptionOfAnUnusedMailbox` shows it, as an expected failure.
 
 **Cost.** One more request for a mailbox that lacks a default subscription.

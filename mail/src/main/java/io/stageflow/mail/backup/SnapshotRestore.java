@@ -187,18 +187,24 @@ public record SnapshotRestore(
                 jobs.reportFailure(description, failure);
             }
         }
-        client.sendMessage(
-                "/restore/subscriptions",
-                SubscriptionImage.newBuilder()
-                        .setMailbox(targetMailbox)
-                        .setNamePrefix(namePrefix)
-                        .setKeepsDefaultSubscriptions(true)
-                        .addAllSubscriptions(image.getSubscriptionsList().stream()
-                                .map(namePrefix::concat)
-                                .map(Folders::shortenName)
-                                .toList())
-                        .addAllDeletedImports(namePrefix.isEmpty() ? image.getDeletedImportsList() : List.of())
-                        .build());
+        SubscriptionImage subscriptions = SubscriptionImage.newBuilder()
+                .setMailbox(targetMailbox)
+                .setNamePrefix(namePrefix)
+                .setKeepsDefaultSubscriptions(true)
+                .addAllSubscriptions(image.getSubscriptionsList().stream()
+                        .map(namePrefix::concat)
+                        .map(Folders::shortenName)
+                        .toList())
+                .build();
+        client.sendMessage("/restore/subscriptions", subscriptions);
+        if (namePrefix.isEmpty()) {
+            // All records together can exceed a request's size limit. Earlier releases remove unlisted subscriptions.
+            for (ImportProgress progress : image.getDeletedImportsList()) {
+                client.sendMessage(
+                        "/restore/subscriptions",
+                        subscriptions.toBuilder().addDeletedImports(progress).build());
+            }
+        }
     }
 
     /** Removes those that {@code image} lacks. It precedes the first folder, so that no later run repeats it. */

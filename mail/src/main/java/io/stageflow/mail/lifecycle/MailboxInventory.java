@@ -26,6 +26,7 @@ import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderImage;
 import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.FolderSummary;
 import io.stageflow.mail.proto.KeyCursor;
 import io.stageflow.mail.proto.KeyPage;
 import io.stageflow.mail.proto.MailboxImage;
@@ -131,8 +132,7 @@ public record MailboxInventory(
             long lastSourceUid = request.getFolder().getImportProgress().getLastSourceUid();
             if (request.getPreviousUid() == 0 && lastSourceUid > 0) {
                 page.addAllAbsentSourceUids(SequenceSets.computeIntersection(
-                                readAbsentSourceUids(
-                                        client, folderId, request.getFolder().getLastUid()),
+                                fetchUnlistedSourceUids(client, request.getFolder()),
                                 SequenceSets.createRange(1, lastSourceUid + 1))
                         .toDeltas());
             }
@@ -151,16 +151,17 @@ public record MailboxInventory(
         return page.build();
     }
 
-    /** Includes those of the messages above {@code lastUid}, which an import has added since the summary. */
-    private static SequenceSet readAbsentSourceUids(MailboxClient client, int folderId, long lastUid) {
-        SequenceSet absentUids = AbsentSourceUids.fetchUids(client, folderId);
-        MailboxClient.splitBatches(SequenceSets.computeIntersection(
-                        client.readUids(folderId), SequenceSets.createRange(lastUid + 1, Long.MAX_VALUE)))
+    /** Returns the absent source UIDs and those imported since {@code summary}, whose listing omits their messages. */
+    private static SequenceSet fetchUnlistedSourceUids(MailboxClient client, FolderSummary summary) {
+        int folderId = summary.getFolderId();
+        // This query comes first, so that a concurrently imported UID is in at least one result.
+        SequenceSet sourceUids = AbsentSourceUids.fetchUids(client, folderId);
+        SequenceSet laterUids = SequenceSets.computeIntersection(
+                client.readUids(folderId), SequenceSets.createRange(summary.getLastUid() + 1, Long.MAX_VALUE));
+        MailboxClient.splitBatches(laterUids)
                 .flatMap(batch -> client.readMessages(folderId, batch).getMessagesList().stream())
-                .mapToLong(StoredMessage::getSourceUid)
-                .filter(sourceUid -> sourceUid > 0)
-                .forEach(absentUids::add);
-        return absentUids;
+                .forEach(message -> sourceUids.add(message.getSourceUid()));
+        return sourceUids;
     }
 
     /** Reads at the lowest priority. */

@@ -11,6 +11,7 @@ import io.stageflow.mail.proto.MailboxReply;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -76,8 +77,10 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
                 return;
             }
         }
+        List<Long> absentUidDeltas =
+                AbsentSourceUids.readUids(state, folder.getFolderId()).toDeltas();
         writer.deleteFolder();
-        ImportRecords.recordDeletion(state, writer.folder, name);
+        ImportRecords.recordDeletion(state, writer.folder, name, absentUidDeltas);
         if (state.getStageVersion() > 1) {
             retireValue(catalog, name, writer.getUidValidity());
         }

@@ -48,9 +48,12 @@ public final class ImportRecords {
     public static MailboxCommand.Builder createReplacement(
             int folderId, FolderState expected, ImportProgress progress, List<Long> absentUidDeltas) {
         MailboxCommand.Builder command = createReplacement(folderId, expected, progress);
-        command.getReplaceProgressBuilder()
-                .addAllAbsentSourceUids(absentUidDeltas.subList(0, Math.min(absentUidDeltas.size(), MAX_DELTA_COUNT)));
+        command.getReplaceProgressBuilder().addAllAbsentSourceUids(truncateDeltas(absentUidDeltas));
         return command;
+    }
+
+    private static List<Long> truncateDeltas(List<Long> deltas) {
+        return deltas.subList(0, Math.min(deltas.size(), MAX_DELTA_COUNT));
     }
 
     /** Returns the query for the catalog and the progress of deleted folders. */
@@ -111,9 +114,12 @@ public final class ImportRecords {
         }
     }
 
-    static void recordDeletion(KeyedState state, FolderStateOrBuilder folder, String folderName) {
+    static void recordDeletion(
+            KeyedState state, FolderStateOrBuilder folder, String folderName, List<Long> absentUidDeltas) {
         if (isInEffect(state) && folder.getSourceUidValidity() != 0) {
-            ImportProgress progress = getProgress(folder);
+            ImportProgress progress = getProgress(folder).toBuilder()
+                    .addAllAbsentSourceUids(truncateDeltas(absentUidDeltas))
+                    .build();
             // Earlier versions recorded no name.
             setDeletedImport(
                     state,
@@ -125,10 +131,19 @@ public final class ImportRecords {
 
     static void setDeletedImport(KeyedState state, ImportProgress progress) {
         requireInEffect(state);
-        byte[] entryKey = MailboxLayout.DELETED_IMPORT.createNameKey(progress.getSourceName());
+        String name = progress.getSourceName();
         if (progress.getSourceUidValidity() == 0) {
-            state.delete(entryKey);
+            List<String> keyNames = new ArrayList<>();
+            MailboxLayout.DELETED_IMPORT.scanNames(state, name, name + '\1', (keyName, _) -> keyNames.add(keyName));
+            keyNames.forEach(keyName -> state.delete(MailboxLayout.DELETED_IMPORT.createNameKey(keyName)));
         } else {
+            // Several sources can have had one name. The GUID of an export outlasts its UIDVALIDITY.
+            String origin = progress.getSourceId()
+                    + '/'
+                    + (progress.getSourceGuid().isEmpty()
+                            ? Long.toString(progress.getSourceUidValidity())
+                            : progress.getSourceGuid());
+            byte[] entryKey = MailboxLayout.DELETED_IMPORT.createNameKey(name + '\0' + FolderGuid.hashText(origin));
             state.put(entryKey, progress.toByteArray());
         }
     }

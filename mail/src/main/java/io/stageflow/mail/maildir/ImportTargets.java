@@ -11,6 +11,7 @@ import io.stageflow.mail.proto.ImportProgress;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,7 +61,7 @@ final class ImportTargets {
         return deletedImports.stream()
                 .filter(progress -> hasSameOrigin(progress, source)
                         && progress.getSourceName().equals(source.getSourceName()))
-                .findFirst();
+                .max(Comparator.comparingLong(ImportProgress::getLastSourceUid));
     }
 
     /**

@@ -175,7 +175,7 @@ public final class MaildirImporter {
             return false;
         }
         MailboxCommand.Builder command =
-                prepareTarget(targets, folder.name(), source.uidList).orElse(null);
+                prepareTarget(targets, folder.name(), source).orElse(null);
         if (command == null) {
             // No message is above the last UID. The pass finds the files that have no UID yet.
             source.visitMessages(source.uidList.getLastUid(), (_, _) -> true);
@@ -244,10 +244,11 @@ public final class MaildirImporter {
 
     /**
      * Creates the folder if needed, and returns the command that continues its import. Returns nothing if a client has
-     * deleted the folder and the source has no later message.
+     * deleted the folder and the source has no later or reappeared message.
      */
-    private Optional<MailboxCommand.Builder> prepareTarget(ImportTargets targets, String name, UidList uidList)
-            throws IOException {
+    private Optional<MailboxCommand.Builder> prepareTarget(
+            ImportTargets targets, String name, SourceFolder sourceFolder) throws IOException, InterruptedException {
+        UidList uidList = sourceFolder.uidList;
         boolean keepsUidValidity = uidList.hasFile()
                 && switch (options.uidValidity()) {
                     case AUTO -> exportedMailbox.isEmpty();
@@ -275,7 +276,10 @@ public final class MaildirImporter {
             warnings.add(
                     "folder=%s was deleted here after an earlier import. Its messages of that import are not added again unless you rename its directory."
                             .formatted(name));
-            if (uidList.getLastUid() <= deletedImport.get().getLastSourceUid()) {
+            SequenceSet absentUids = SequenceSet.fromDeltas(deletedImport.get().getAbsentSourceUidsList());
+            boolean hasReappearedFile = !sourceFolder.visitSelectedMessages(absentUids, (_, file) -> file == null);
+            if (!hasReappearedFile
+                    && uidList.getLastUid() <= deletedImport.get().getLastSourceUid()) {
                 return Optional.empty();
             }
         } else if (earlierTarget.isEmpty()) {
@@ -297,7 +301,11 @@ public final class MaildirImporter {
         run.targetFolderIds.add(folderId);
         MailboxReply target = client.peekState(folderId);
         if (deletedImport.isPresent() && target.getState().getSourceUidValidity() == 0) {
-            client.executeCommand(ImportRecords.createReplacement(folderId, target.getState(), deletedImport.get()));
+            client.executeCommand(ImportRecords.createReplacement(
+                    folderId,
+                    target.getState(),
+                    deletedImport.get(),
+                    deletedImport.get().getAbsentSourceUidsList()));
             target = client.peekState(folderId);
         }
         FolderState state = target.getState();

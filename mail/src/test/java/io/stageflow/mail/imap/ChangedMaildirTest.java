@@ -1,16 +1,20 @@
 package io.stageflow.mail.imap;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.lifecycle.MailboxInventory;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.MaildirImporter;
+import io.stageflow.mail.proto.FolderImage;
+import io.stageflow.mail.proto.FolderSummary;
 import io.stageflow.mail.proto.MessagePageRequest;
 import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,25 +105,6 @@ class ChangedMaildirTest {
     }
 
     @Test
-    void listingKeepsAUidAbsentThatWasImportedAfterItsSummary() throws Exception {
-        importMaildir();
-        MailboxInventory inventory = new MailboxInventory(null, fixture.requests, null, null, null);
-        var summary = inventory.summarizeMailbox(ImapFixture.USER).getFolders(0).getSummary();
-        writeFolder("", 7, 1, 2, 4);
-        importMaildir();
-
-        var listing = inventory.listMessages(MessagePageRequest.newBuilder()
-                .setMailbox(ImapFixture.USER)
-                .setFolder(summary)
-                .build());
-
-        assertThat(listing.getMessagesCount()).isEqualTo(2);
-        assertThat(SequenceSet.fromDeltas(listing.getAbsentSourceUidsList()).contains(1))
-                .as("source UID 1 is absent")
-                .isTrue();
-    }
-
-    @Test
     void importFollowsASwapOfNames() throws Exception {
         writeFolder(".Trash", 8, 1);
         writeFolder(".Archive", 9, 1, 2);
@@ -158,6 +143,129 @@ class ChangedMaildirTest {
         importMaildir();
 
         assertThat(runCommand("STATUS Review (MESSAGES UNSEEN)")).contains("MESSAGES 2 UNSEEN 1");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "XT1", message = "copies of the moved message")
+    void importOfARestoredMaildirKeepsOneCopyOfAMovedMessage() throws Exception {
+        writeFolder("", 7);
+        writeFolder(".Archive", 8, 1);
+        importMaildir();
+        writeFolder("", 7, 1);
+        moveFirstFile(".Archive", "");
+        Files.writeString(maildir.resolve(".Archive/dovecot-uidlist"), "3 V8 Ga8 N1\n");
+
+        importMaildir();
+
+        assertThat(countMessages("INBOX") + countMessages("Archive"))
+                .as("copies of the moved message")
+                .isOne();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "XT2", message = "imported messages that a client had expunged")
+    void importKeepsAClientsExpungeOfAMessageThatReturnsToItsFormerFolder() throws Exception {
+        writeFolder("", 7, 1, 2);
+        importMaildir();
+        writeFolder(".Archive", 8, 1);
+        moveFirstFile("", ".Archive");
+        writeFolder("", 7, 2);
+        importMaildir();
+        var session = fixture.selectInbox();
+        session.runCommand("SELECT Archive");
+        session.runCommand("STORE 1 +FLAGS (\\Deleted)");
+        session.runCommand("EXPUNGE");
+        assertMessageCount("Archive", 0);
+        writeFolder("", 7, 1, 2);
+        moveFirstFile(".Archive", "");
+        writeFolder(".Archive", 8);
+
+        assertThat(importMaildir())
+                .as("imported messages that a client had expunged")
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Archive Archive-9", "Archive-9 Archive"})
+    void deletedFoldersWithOneSourceNameStayDeleted(String deletedNames) throws Exception {
+        writeFolder(".Work", 8, 1);
+        writeFolder(".Archive", 9, 2);
+        importMaildir();
+        Files.move(maildir.resolve(".Archive"), directory.resolve("deleted"));
+        Files.move(maildir.resolve(".Work"), maildir.resolve(".Archive"));
+        importMaildir();
+        for (String name : deletedNames.split(" ", -1)) {
+            runCommand("DELETE " + name);
+        }
+
+        assertThat(importMaildir()).isZero();
+        assertThat(runCommand("LIST \"\" *")).doesNotContain("Archive");
+    }
+
+    @Test
+    void deletedFolderReturnsWithOnlyItsReappearedMessage() throws Exception {
+        writeFolder(".Work", 8, 3);
+        importMaildir();
+        runCommand("DELETE Work");
+        assertThat(importMaildir()).isZero();
+        assertThat(runCommand("LIST \"\" *")).doesNotContain("Work");
+        writeFolder("", 7, 4);
+        writeFolder(".Work", 8, 2, 3);
+
+        assertThat(importMaildir()).isOne();
+        assertThat(importMaildir()).isZero();
+        assertMessageCount("INBOX", 1);
+        assertMessageCount("Work", 1);
+
+        runCommand("DELETE Work");
+        assertThat(importMaildir()).isZero();
+        assertThat(runCommand("LIST \"\" *")).doesNotContain("Work");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "XT5", message = "folder=Archive was imported from another Maildir")
+    void newFolderTakesTheNameOfADeletedOne() throws Exception {
+        writeFolder(".Archive", 8, 1, 3);
+        importMaildir();
+        writeFolder("", 7, 4);
+        writeFolder(".Archive", 9, 2);
+
+        assertThatCode(this::importMaildir).doesNotThrowAnyException();
+        assertMessageCount("Archive", 1);
+        assertMessageCount("Archive-8", 2);
+    }
+
+    @Test
+    void backupListingKeepsAUidAbsentThatIsImportedAfterItsSummary() throws Exception {
+        importMaildir();
+        MailboxInventory inventory = new MailboxInventory(null, fixture.requests, null, null, null);
+        FolderSummary summary =
+                inventory.summarizeMailbox(ImapFixture.USER).getFolders(0).getSummary();
+        writeFolder("", 7, 2, 3, 4);
+        assertThat(importMaildir()).isOne();
+
+        FolderImage listing = inventory.listMessages(MessagePageRequest.newBuilder()
+                .setMailbox(ImapFixture.USER)
+                .setFolder(summary)
+                .build());
+
+        assertThat(listing.getMessagesCount()).isEqualTo(2);
+        SequenceSet expectedUids = new SequenceSet();
+        List.of(1L, 3L, 5L).forEach(expectedUids::add);
+        assertThat(SequenceSet.fromDeltas(listing.getAbsentSourceUidsList())).isEqualTo(expectedUids);
+    }
+
+    /** Keeps the modification time, which is the message's date. */
+    private void moveFirstFile(String sourceFolder, String targetFolder) throws IOException {
+        Files.move(
+                maildir.resolve(sourceFolder).resolve("cur/m1"),
+                maildir.resolve(targetFolder).resolve("cur/m1"),
+                StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    private int countMessages(String folder) throws IOException {
+        return Integer.parseInt(
+                runCommand("STATUS " + folder + " (MESSAGES)").replaceFirst("(?s).*MESSAGES (\\d+).*", "$1"));
     }
 
     /** Returns the number of imported messages. */

@@ -44,6 +44,7 @@ class RepeatedRestoreTest {
             writeSingleUidMaildir(oldDirectory, /* hasMessage= */ false);
             original.runCommand("mailbox import gus@example.test gus").assertResult(0, "0 messages");
             original.runImap("cy", "UNSUBSCRIBE Junk");
+            original.runImap("hal", "UNSUBSCRIBE Junk");
             original.runImap("fay", "CREATE Trash");
             snapshot = Path.of(original.runCommand("backup " + directory.resolve("backup"))
                     .output()
@@ -127,6 +128,19 @@ class RepeatedRestoreTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "OC3", message = "later subscription of a mailbox without used folders")
+    void clusterRestoreKeepsALaterSubscriptionOfAnUnusedMailbox() throws Exception {
+        assertThat(cluster.runImap("hal", "LSUB \"\" Junk")).isEmpty();
+        cluster.runImap("hal", "SUBSCRIBE Junk");
+
+        cluster.runCommand("restore " + snapshot).assertResult(0, "; 0 messages transferred");
+
+        assertThat(cluster.runImap("hal", "LSUB \"\" Junk"))
+                .as("later subscription of a mailbox without used folders")
+                .isNotEmpty();
+    }
+
+    @Test
     @ExpectedFailure(issue = "OC2", message = "UIDVALIDITY of the restored Trash")
     void clusterRestoreLowersNoUidValidity() throws Exception {
         assertThat(readTrashUidValidity(cluster))
@@ -193,7 +207,7 @@ class RepeatedRestoreTest {
     private static ProductionCluster startCluster(Path clusterDirectory) throws Exception {
         PrivateFiles.writeString(
                 Files.createDirectories(clusterDirectory).resolve("users.txt"),
-                Stream.of("ann", "bob", "cy", "dee", "eve", "fay", "gus", "rest")
+                Stream.of("ann", "bob", "cy", "dee", "eve", "fay", "gus", "hal", "rest")
                         .map(user -> "user %s@example.test %s\n".formatted(user, Crypt.crypt("secret", "$6$" + user)))
                         .collect(Collectors.joining("", "", "alias @example.test rest@example.test\n")));
         ProductionCluster started = new ProductionCluster(clusterDirectory, """
