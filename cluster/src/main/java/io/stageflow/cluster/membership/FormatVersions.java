@@ -10,8 +10,23 @@ public final class FormatVersions {
     /** The records, messages and results that {@code docs/formats.md} lists for this number. */
     public static final int FORMAT_2 = 2;
 
+    /** Raft entries that demote an absent voter and precede its promotion. */
+    public static final int VOTER_DEMOTION = 3;
+
+    /** Registry records with the explicit account ids of a user file. */
+    public static final int ACCOUNT_IDS = 4;
+
+    /** The archive's catalog and the messages about archived blocks. */
+    public static final int ARCHIVE = 5;
+
+    /** Credits that a partition's leader grants to writers. */
+    public static final int DELIVERY_CREDITS = 6;
+
+    /** Raft messages of members that apply their entries later than they acknowledge them. */
+    public static final int LAGGING_APPLY = 7;
+
     /** The highest version that this build reads. */
-    public static final int NEWEST = FORMAT_2;
+    public static final int NEWEST = LAGGING_APPLY;
 
     private FormatVersions() {}
 }
