@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-    /** The bug's id in the README's known issues. */
+    /** The bug's id in {@code docs/known-issues.md}. */
     String issue();
 
     /** A substring of the message of the failure that the bug causes. */
