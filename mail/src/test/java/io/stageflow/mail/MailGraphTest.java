@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.core.graph.DeferredStage;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.StatelessStage;
-import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mailbox.stage.MailboxStage;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.MailboxCommand;

@@ -73,6 +73,14 @@ class ArchitectureTest {
     }
 
     @Test
+    void mailboxClientAndStageAreIndependent() {
+        slices().matching("io.stageflow.mail.mailbox.(*)")
+                .should()
+                .notDependOnEachOther()
+                .check(CLASSES);
+    }
+
+    @Test
     void packagesHaveNoCycle() {
         slices().matching("io.stageflow.(**)").should().beFreeOfCycles().check(CLASSES);
     }

@@ -13,7 +13,7 @@ import io.stageflow.mail.lifecycle.MailboxInventory;
 import io.stageflow.mail.lifecycle.RestoreTarget;
 import io.stageflow.mail.lifecycle.RetentionRule;
 import io.stageflow.mail.lifecycle.RetentionSweeper;
-import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mailbox.stage.MailboxStage;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.scanner.ExternalScanStage;

@@ -7,11 +7,10 @@ import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
-import io.stageflow.mail.mailbox.FolderSearch;
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.mail.mailbox.MailboxClient;
-import io.stageflow.mail.mailbox.MailboxStage;
-import io.stageflow.mail.mailbox.MessageUploads;
+import io.stageflow.mail.mailbox.StoredMessages;
+import io.stageflow.mail.mailbox.client.FolderSearch;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.StoredMessage;
@@ -128,8 +127,9 @@ final class TraceRoutes {
             return uids;
         }
         long day = envelope.hasMailboxCommand()
-                ? MailboxStage.getReceivedEpochDay(MessageUploads.getMessage(envelope.getMailboxCommand().toBuilder())
-                        .build())
+                ? StoredMessages.getReceivedEpochDay(
+                        StoredMessages.getUploadedMessage(envelope.getMailboxCommand().toBuilder())
+                                .build())
                 : Duration.ofMillis(envelope.getReceivedEpochMillis()).toDays();
         return folder.filterByDay(uids, day, day + 1);
     }
@@ -176,6 +176,6 @@ final class TraceRoutes {
     }
 
     private static String getQueueId(FolderMessage entry) {
-        return RequestLookup.getRequestId(MailboxStage.getBodyReference(entry.message()));
+        return RequestLookup.getRequestId(StoredMessages.getBodyReference(entry.message()));
     }
 }

@@ -1,6 +1,6 @@
 package io.stageflow.mail.backup;
 
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.maildir.FileSystemSync;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -18,7 +18,7 @@ record RestoreLog(Snapshot snapshot, String restoreId) {
     record Entry(long epochSeconds, long uidGap) {}
 
     /** Covers the gaps of seven replays after the snapshot. */
-    private static final long MIN_UID_GAP = 8 * MailboxClient.UID_GAP;
+    private static final long MIN_UID_GAP = 8 * FolderUids.REPLAY_UID_GAP;
 
     private static final long SKIPPED_UIDS_PER_SECOND = 16;
     private static final String SUFFIX = ".json";
@@ -58,7 +58,7 @@ record RestoreLog(Snapshot snapshot, String restoreId) {
                 }
             }
         }
-        return Math.min(uidGap, MailboxClient.MAX_SKIPPED_UID + 1);
+        return Math.min(uidGap, FolderUids.MAX_SKIPPED_UID + 1);
     }
 
     private Path getDirectory() throws IOException {

@@ -4,8 +4,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import io.stageflow.mail.lifecycle.KeyShard;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderImage;
 import io.stageflow.mail.proto.FolderSummary;
@@ -143,7 +143,7 @@ public record SnapshotRestore(
                 jobs.reportError("%s: %d messages are in damaged packs"
                         .formatted(description, folder.getMessagesCount() - messages.size()));
             }
-            boolean hasRoomForGap = summary.getLastUid() + uidGap <= MailboxClient.MAX_SKIPPED_UID;
+            boolean hasRoomForGap = summary.getLastUid() + uidGap <= FolderUids.MAX_SKIPPED_UID;
             String name = Folders.shortenName(namePrefix + summary.getName());
             RestoreBatch.Builder batch = RestoreBatch.newBuilder()
                     .setSnapshotId(snapshotId)

@@ -10,11 +10,11 @@ import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
-import io.stageflow.mail.mailbox.ConditionalAppends;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.MailboxException;
-import io.stageflow.mail.mailbox.MailboxStage;
-import io.stageflow.mail.mailbox.MessageUploads;
+import io.stageflow.mail.mailbox.client.AppendRefusals;
+import io.stageflow.mail.mailbox.client.MailboxClient;
+import io.stageflow.mail.mailbox.client.MessageUploads;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.MailboxCommand;
@@ -156,7 +156,7 @@ final class AppendCommand {
         } catch (MailboxException rejection) {
             throw new IOException("The folder was deleted, possibly before the message arrived", rejection);
         }
-        ConditionalAppends.findRefusal(target, laterReply, appendId).ifPresent(status -> {
+        AppendRefusals.findRefusal(target, laterReply, appendId).ifPresent(status -> {
             throw new MailboxException(status);
         });
         return "";
@@ -164,7 +164,7 @@ final class AppendCommand {
 
     /** Returns no code if the message was refused, or another session has expunged it or renamed the folder. */
     private static Optional<String> findResponseCode(MailboxClient client, int folderId, long firstUid, long appendId) {
-        long endUid = firstUid + MailboxStage.BATCH_SIZE;
+        long endUid = firstUid + FolderUids.BATCH_SIZE;
         try {
             return readResponseCode(client, folderId, SequenceSets.createRange(firstUid, endUid), appendId)
                     // A replay may have skipped a million UIDs, so only those that exist are read.
@@ -185,7 +185,7 @@ final class AppendCommand {
 
     private static Optional<String> readResponseCode(
             MailboxClient client, int folderId, SequenceSet uids, long appendId) {
-        for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+        for (var batches = FolderUids.splitBatches(uids).iterator(); batches.hasNext(); ) {
             MailboxReply reply = client.readMessages(folderId, batches.next());
             for (StoredMessage message : reply.getMessagesList()) {
                 if (message.getAppendId() == appendId) {

@@ -3,10 +3,9 @@ package io.stageflow.mail.imap;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.directory.UserDirectory;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.MailboxException;
-import io.stageflow.mail.mailbox.MailboxStage;
-import io.stageflow.mail.mailbox.UidRenumbering;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
@@ -71,8 +70,8 @@ final class CopyCommand {
 
     /** A repeated batch moves nothing twice, so a MOVE of several batches waits for an unavailable partition. */
     private void moveBatches(SequenceSet uids) throws IOException {
-        boolean hasSeveralBatches = SequenceSets.countSequences(uids) > MailboxStage.BATCH_SIZE;
-        for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+        boolean hasSeveralBatches = SequenceSets.countSequences(uids) > FolderUids.BATCH_SIZE;
+        for (var batches = FolderUids.splitBatches(uids).iterator(); batches.hasNext(); ) {
             MailboxCommand.Builder command =
                     folder.createCommand(batches.next()).setMoveToFolderId(targetId);
             try {
@@ -100,7 +99,7 @@ final class CopyCommand {
         FolderCommands.checkQuota(client, account, () -> sumSizes(uids));
         MailboxCommand.CopyBatch.Builder batch =
                 MailboxCommand.CopyBatch.newBuilder().setCopyId(copyId).setRequiresAllMessages(requiresAllMessages);
-        for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+        for (var batches = FolderUids.splitBatches(uids).iterator(); batches.hasNext(); ) {
             MailboxCommand.Builder command = folder.createCommand(batches.next())
                     .setCopyToFolderId(targetId)
                     .setQuotaBytes(account.quotaBytes())
@@ -151,7 +150,7 @@ final class CopyCommand {
     }
 
     private long sumSizes(SequenceSet uids) {
-        return MailboxClient.splitBatches(uids)
+        return FolderUids.splitBatches(uids)
                 .flatMap(batch -> folder.client.readMessages(folder.folderId, batch).getMessagesList().stream())
                 .mapToLong(StoredMessage::getSizeBytes)
                 .sum();
@@ -172,7 +171,7 @@ final class CopyCommand {
         reply.getUidsList().forEach(uid -> sourceUids.add(folder.getClientUid(uid)));
         for (long uid : reply.getNewUidsList()) {
             newUids.add(uid - targetUidBase);
-            isTargetRenumbered |= uid - targetUidBase > UidRenumbering.MAX_CLIENT_UID;
+            isTargetRenumbered |= uid - targetUidBase > FolderUids.MAX_CLIENT_UID;
         }
         targetValidity = reply.getNewUidValidity();
         return reply;

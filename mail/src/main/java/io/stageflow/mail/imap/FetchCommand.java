@@ -5,8 +5,8 @@ import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.MailboxException;
-import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.mime.HeaderExcerpt;
 import io.stageflow.mail.mime.MimeEntity;
@@ -85,7 +85,7 @@ final class FetchCommand {
         long writtenCount = 0;
         // A slow download holds its batch for minutes, so the batch must not need command memory.
         int batchSize = sections.isEmpty() || readsExcerpts
-                ? MailboxStage.BATCH_SIZE
+                ? FolderUids.BATCH_SIZE
                 : SessionMemory.UNRESERVED_BYTES / RECORD_BYTES;
         var batches = folder.view.iterateUidBatches(numbers, batchSize);
         // UID FETCH includes every message that was delivered before it (I8). Its first read shows whether the view

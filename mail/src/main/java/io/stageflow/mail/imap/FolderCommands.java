@@ -3,9 +3,10 @@ package io.stageflow.mail.imap;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
@@ -85,7 +86,7 @@ record FolderCommands(
                     () -> client.findFolderId(newName, MailboxReply.Status.NO_SUCH_TARGET), failureText);
             SequenceSet uids = MailboxRetries.retryWhileUnavailable(
                     () -> client.readUids(Folders.INBOX.getFolderId()), failureText);
-            for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+            for (var batches = FolderUids.splitBatches(uids).iterator(); batches.hasNext(); ) {
                 MailboxCommand.Builder command = MailboxCommand.newBuilder()
                         .setFolderId(Folders.INBOX.getFolderId())
                         .addAllUids(batches.next())
@@ -113,7 +114,7 @@ record FolderCommands(
                                         SequenceSets.countSequences(SequenceSets.computeDifference(
                                                 SequenceSets.createRange(
                                                         state.getLastClaimedUid() + 1, state.getLastUid() + 1),
-                                                MailboxClient.collectExpungedUids(reply)));
+                                                FolderUids.collectExpungedUids(reply)));
                                     case "UIDNEXT" -> state.getLastUid() + 1 - state.getUidBase();
                                     case "UIDVALIDITY" -> reply.getUidValidity();
                                     case "UNSEEN" -> state.getMessageCount() - state.getSeenCount();

@@ -1,7 +1,7 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.net.TimeSlice;
 import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderEntry;

@@ -1,6 +1,6 @@
 package io.stageflow.mail.imap;
 
-import io.stageflow.mail.mailbox.MessageUploads;
+import io.stageflow.mail.mailbox.client.MessageUploads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;

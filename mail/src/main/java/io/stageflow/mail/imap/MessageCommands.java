@@ -2,7 +2,7 @@ package io.stageflow.mail.imap;
 
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.directory.UserDirectory;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
@@ -60,7 +60,7 @@ record MessageCommands(
             default -> throw ImapException.createBad("Expected FLAGS, +FLAGS or -FLAGS");
         }
         folder.requireWritable();
-        for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+        for (var batches = FolderUids.splitBatches(uids).iterator(); batches.hasNext(); ) {
             MailboxReply reply = folder.changeFlags(command.clearUids().addAllUids(batches.next()));
             if (!operation.endsWith(".SILENT")) {
                 folder.writeFlags(reply, usesUids);

@@ -6,7 +6,7 @@ import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.scheduler.Priority;
-import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mailbox.StoredMessages;
 import io.stageflow.mail.mime.ByteSearch;
 import io.stageflow.mail.mime.HeaderParser;
 import io.stageflow.mail.mime.StructureParser;
@@ -225,7 +225,7 @@ final class MessageContent {
     }
 
     private BodyReference getReference() {
-        return MailboxStage.getBodyReference(message);
+        return StoredMessages.getBodyReference(message);
     }
 
     /** Copies only a slice that has a NUL. */

@@ -3,10 +3,11 @@ package io.stageflow.mail.imap;
 import com.google.protobuf.ByteString;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Keywords;
-import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.SystemFlag;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
@@ -62,7 +63,7 @@ final class SelectedFolder {
         MailboxReply snapshot = client.runQuery(createQuery().setSelection(true));
         this.client = new MailboxClient(client.keyedClient(), client.mailbox(), snapshot.getUidValidity());
         announceKeywords(snapshot.getState());
-        addMessages(snapshot.getState(), MailboxClient.collectExpungedUids(snapshot));
+        addMessages(snapshot.getState(), FolderUids.collectExpungedUids(snapshot));
         state = snapshot.getState();
         if (snapshot.getFirstUnseenUid() != 0) {
             connection.writeLine(
@@ -173,7 +174,7 @@ final class SelectedFolder {
     /** Returns the messages of the view that no longer exist now. */
     SequenceSet readUnreportedExpunges() {
         MailboxReply reply = client.runQuery(createQuery().setChangesAfter(state.getChangeNumber()));
-        addUnreportedExpunges(MailboxClient.collectExpungedUids(reply));
+        addUnreportedExpunges(FolderUids.collectExpungedUids(reply));
         return unreportedExpunges;
     }
 
@@ -200,7 +201,7 @@ final class SelectedFolder {
     private void reportChanges(boolean mayExpunge) throws IOException {
         MailboxReply reply = client.runQuery(createQuery().setChangesAfter(state.getChangeNumber()));
         announceKeywords(reply.getState());
-        SequenceSet expungedUids = MailboxClient.collectExpungedUids(reply);
+        SequenceSet expungedUids = FolderUids.collectExpungedUids(reply);
         if (reply.getState().getChangeNumber() > state.getChangeNumber()) {
             reportFlagChanges(reply);
             addUnreportedExpunges(expungedUids);
@@ -276,7 +277,7 @@ final class SelectedFolder {
     }
 
     private void reportFlags(SequenceSet uids, Predicate<StoredMessage> isChanged) throws IOException {
-        for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+        for (var batches = FolderUids.splitBatches(uids).iterator(); batches.hasNext(); ) {
             MailboxReply reply = readMessages(batches.next(), /* includesHeaderExcerpts= */ false);
             List<StoredMessage> changed =
                     reply.getMessagesList().stream().filter(isChanged).toList();

@@ -1,7 +1,7 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.core.util.SequenceSet;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.FolderUids;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -74,7 +74,7 @@ final class UidView {
 
     /** Returns the UIDs of the messages with the sequence numbers {@code numbers}, and unpacks one batch at a time. */
     Iterator<List<Long>> iterateUidBatches(SequenceSet numbers, int batchSize) {
-        return MailboxClient.splitBatches(numbers, batchSize)
+        return FolderUids.splitBatches(numbers, batchSize)
                 .map(batch -> batch.stream().map(this::findUid).toList())
                 .iterator();
     }

@@ -1,10 +1,11 @@
 package io.stageflow.mail.lifecycle;
 
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.mail.mailbox.ImportRecords;
-import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.client.ImportCommands;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
@@ -36,11 +37,11 @@ public record MailboxEraser(MailboxInventory inventory) {
     }
 
     private static boolean eraseNextPart(MailboxClient client) {
-        MailboxReply listing = client.runQuery(ImportRecords.createCatalogQuery());
+        MailboxReply listing = client.runQuery(ImportCommands.createCatalogQuery());
         FolderCatalog catalog = listing.getCatalog();
         for (FolderEntry folder : Folders.listFolders(catalog)) {
             SequenceSet uids = new SequenceSet();
-            MailboxClient.splitBatches(client.readUids(folder.getFolderId()))
+            FolderUids.splitBatches(client.readUids(folder.getFolderId()))
                     .limit(MAX_BATCH_COUNT)
                     .forEach(batch -> batch.forEach(uids::add));
             if (!uids.isEmpty()) {
@@ -70,7 +71,7 @@ public record MailboxEraser(MailboxInventory inventory) {
             FolderState state = client.peekState(folder.getFolderId()).getState();
             if (state.getSourceUidValidity() != 0
                     || !state.getRestoredSourceName().isEmpty()) {
-                commands.add(ImportRecords.createReplacement(
+                commands.add(ImportCommands.createReplacement(
                         folder.getFolderId(), state, ImportProgress.getDefaultInstance()));
             }
         }

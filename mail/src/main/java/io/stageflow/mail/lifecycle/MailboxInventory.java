@@ -12,13 +12,14 @@ import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.directory.UserDirectory;
-import io.stageflow.mail.mailbox.AbsentSourceUids;
 import io.stageflow.mail.mailbox.FolderGuid;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.mail.mailbox.ImportRecords;
+import io.stageflow.mail.mailbox.ImportProgresses;
 import io.stageflow.mail.mailbox.Keywords;
-import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.client.ImportCommands;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.BodyRanges;
 import io.stageflow.mail.proto.ContentId;
 import io.stageflow.mail.proto.FlagSet;
@@ -90,7 +91,7 @@ public record MailboxInventory(
     /** Returns the folders that have a UIDVALIDITY, without their messages. The folders are read one after another. */
     public MailboxImage summarizeMailbox(String mailbox) {
         MailboxClient client = createClient(mailbox);
-        MailboxReply listing = client.runQuery(ImportRecords.createCatalogQuery());
+        MailboxReply listing = client.runQuery(ImportCommands.createCatalogQuery());
         FolderCatalog catalog = listing.getCatalog();
         MailboxImage.Builder image = MailboxImage.newBuilder()
                 .setMailbox(mailbox)
@@ -113,7 +114,7 @@ public record MailboxInventory(
                             .setRestoredSourceName(reply.getState().getRestoredSourceName())
                             .setGuid(FolderGuid.computeGuid(
                                     mailbox, folder.getFolderId(), reply.getUidValidity(), reply.getState()))
-                            .setImportProgress(ImportRecords.getProgress(reply.getState()));
+                            .setImportProgress(ImportProgresses.getProgress(reply.getState()));
                 }
             } catch (MailboxException rejection) {
                 requireDeletedFolder(rejection);
@@ -140,7 +141,7 @@ public record MailboxInventory(
                     client.readUids(folderId),
                     SequenceSets.createRange(
                             request.getPreviousUid() + 1, request.getFolder().getLastUid() + 1));
-            MailboxClient.splitBatches(uids)
+            FolderUids.splitBatches(uids)
                     .limit(BATCHES_PER_PAGE)
                     .map(batch -> client.readMessages(folderId, batch))
                     .forEach(reply -> reply.getMessagesList()
@@ -155,10 +156,10 @@ public record MailboxInventory(
     private static SequenceSet fetchUnlistedSourceUids(MailboxClient client, FolderSummary summary) {
         int folderId = summary.getFolderId();
         // This query comes first, so that a concurrently imported UID is in at least one result.
-        SequenceSet sourceUids = AbsentSourceUids.fetchUids(client, folderId);
+        SequenceSet sourceUids = client.readAbsentSourceUids(folderId);
         SequenceSet laterUids = SequenceSets.computeIntersection(
                 client.readUids(folderId), SequenceSets.createRange(summary.getLastUid() + 1, Long.MAX_VALUE));
-        MailboxClient.splitBatches(laterUids)
+        FolderUids.splitBatches(laterUids)
                 .flatMap(batch -> client.readMessages(folderId, batch).getMessagesList().stream())
                 .forEach(message -> sourceUids.add(message.getSourceUid()));
         return sourceUids;

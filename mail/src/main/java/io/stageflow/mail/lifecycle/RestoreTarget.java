@@ -6,11 +6,12 @@ import io.stageflow.core.graph.Source;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.mail.mailbox.ImportRecords;
-import io.stageflow.mail.mailbox.ImportSession;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.ImportProgresses;
 import io.stageflow.mail.mailbox.MailboxException;
-import io.stageflow.mail.mailbox.MessageUploads;
+import io.stageflow.mail.mailbox.client.ImportCommands;
+import io.stageflow.mail.mailbox.client.ImportSession;
+import io.stageflow.mail.mailbox.client.MailboxClient;
+import io.stageflow.mail.mailbox.client.MessageUploads;
 import io.stageflow.mail.proto.DetachedMailboxes;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FolderCatalog;
@@ -230,10 +231,10 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
                     && !state.getSourceName().isEmpty()) {
                 // An import of the backed-up folder's Maildir can then continue. Without a known progress, the
                 // snapshot stays the folder's source, so that an import fails instead of adding its messages again.
-                MailboxCommand.Builder replacement = ImportRecords.createReplacement(
+                MailboxCommand.Builder replacement = ImportCommands.createReplacement(
                         folderId,
                         state,
-                        summary.hasImportProgress() ? summary.getImportProgress() : ImportRecords.getProgress(state),
+                        summary.hasImportProgress() ? summary.getImportProgress() : ImportProgresses.getProgress(state),
                         batch.getFolder().getAbsentSourceUidsList());
                 replacement
                         .getReplaceProgressBuilder()

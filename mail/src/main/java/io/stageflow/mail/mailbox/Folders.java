@@ -3,15 +3,13 @@ package io.stageflow.mail.mailbox;
 import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.MailboxReply;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 
-/** The names and subscriptions in a FolderCatalog. The functions that change it throw {@link MailboxException}. */
+/** The names and subscriptions in a FolderCatalog. */
 public final class Folders {
     public static final FolderEntry INBOX =
             FolderEntry.newBuilder().setName("INBOX").setFolderId(1).build();
@@ -86,82 +84,18 @@ public final class Folders {
                 .toList();
     }
 
-    static int getLastFolderId(FolderCatalog catalog) {
-        return JUNK.getFolderId() + catalog.getCreatedCount();
-    }
-
-    static boolean isPermanent(int folderId) {
+    public static boolean isPermanent(int folderId) {
         return folderId == INBOX.getFolderId() || folderId == JUNK.getFolderId();
     }
 
-    static boolean isPermanent(String name) {
+    public static boolean isPermanent(String name) {
         return name.equals(INBOX.getName()) || name.equals(JUNK.getName());
     }
 
-    /** Appends a folder. Its parents need not exist: they are then listed as names that cannot be selected. */
-    static FolderCatalog addFolder(FolderCatalog catalog, String name) {
-        return validateCatalog(catalog.toBuilder()
-                .setCreatedCount(catalog.getCreatedCount() + 1)
-                .addFolders(FolderEntry.newBuilder().setName(name).setFolderId(getLastFolderId(catalog) + 1)));
-    }
-
-    static FolderCatalog removeFolder(FolderCatalog catalog, FolderEntry removed) {
-        return catalog.toBuilder()
-                .clearFolders()
-                .addAllFolders(catalog.getFoldersList().stream()
-                        .filter(folder -> !folder.equals(removed))
-                        .toList())
-                .build();
-    }
-
-    /** Renames a folder and its descendants. */
-    static FolderCatalog renameFolder(FolderCatalog catalog, String name, String newName, boolean excludesDescendants) {
-        if (isPermanent(name)) {
-            throw new MailboxException(MailboxReply.Status.PERMANENT_FOLDER);
-        }
-        FolderCatalog.Builder renamed = catalog.toBuilder();
-        for (FolderEntry.Builder folder : renamed.getFoldersBuilderList()) {
-            if (folder.getName().equals(name)
-                    || (!excludesDescendants && folder.getName().startsWith(name + "/"))) {
-                folder.setName(newName + folder.getName().substring(name.length()));
-            }
-        }
-        if (renamed.build().equals(catalog)) {
-            throw new MailboxException(
-                    name.equals(newName) ? MailboxReply.Status.FOLDER_EXISTS : MailboxReply.Status.NO_SUCH_FOLDER);
-        }
-        return validateCatalog(renamed);
-    }
-
-    static FolderCatalog setSubscription(FolderCatalog catalog, String name, boolean isSubscribed) {
-        List<String> toggledNames = new ArrayList<>(catalog.getToggledSubscriptionsList());
-        toggledNames.remove(name);
-        if (isSubscribed != isPermanent(name)) {
-            toggledNames.add(name);
-        }
-        return validateCatalog(
-                catalog.toBuilder().clearToggledSubscriptions().addAllToggledSubscriptions(toggledNames));
-    }
-
-    static FolderEntry requireDeletable(FolderCatalog catalog, String name) {
+    public static FolderEntry requireDeletable(FolderCatalog catalog, String name) {
         if (isPermanent(name)) {
             throw new MailboxException(MailboxReply.Status.PERMANENT_FOLDER);
         }
         return findFolder(catalog, name).orElseThrow(() -> new MailboxException(MailboxReply.Status.NO_SUCH_FOLDER));
-    }
-
-    private static FolderCatalog validateCatalog(FolderCatalog.Builder builder) {
-        FolderCatalog catalog = builder.build();
-        List<String> names =
-                listFolders(catalog).stream().map(FolderEntry::getName).toList();
-        if (new HashSet<>(names).size() < names.size()) {
-            throw new MailboxException(MailboxReply.Status.FOLDER_EXISTS);
-        }
-        if (names.size() + catalog.getOmittedFolderCount() > MAX_FOLDER_COUNT
-                || catalog.getToggledSubscriptionsCount() + catalog.getOmittedSubscriptionCount() > MAX_FOLDER_COUNT
-                || names.stream().anyMatch(name -> name.length() > MAX_NAME_LENGTH)) {
-            throw new MailboxException(MailboxReply.Status.LIMIT_EXCEEDED);
-        }
-        return catalog;
     }
 }

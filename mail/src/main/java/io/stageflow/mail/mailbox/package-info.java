@@ -1,18 +1,5 @@
 /**
- * The mailbox state machine and its client. A mailbox is one account with all its folders, and one key of the graph.
- *
- * <p>Invariants: UIDs and folder ids are never reused, and a UID's output sequence never changes. A body is released
- * exactly when its last copy in any folder is expunged (I5). Each command and query handles a bounded batch.
- *
- * <p>Format: an entry key is a kind byte, followed by a name or by a folder id (4 bytes) and a number (8 bytes).
- * {@code MailboxLayout} lists the kinds, and {@code mailbox.proto} defines the values. An incompatible value needs a
- * new kind.
- *
- * <p>Version 2 of the stage assigns UIDVALIDITY from the time, stores each folder name in an entry of its own, reuses
- * the bits of keywords, never moves a delivery, and adds the change number and the source UID to messages. An operation
- * of version 1 writes the bytes that it always has (I14).
- *
- * <p>Version 3 checks the conditions of an operation in each of its batches: see {@code CommandConditions}. It also
- * adds {@link UidValidityFloor}.
+ * What the state machine of a mailbox ({@code stage}) and its callers ({@code client}) share. A mailbox is one account
+ * with all its folders, and one key of the graph.
  */
 package io.stageflow.mail.mailbox;

@@ -1,10 +1,11 @@
 package io.stageflow.mail.maildir;
 
-import io.stageflow.mail.mailbox.AbsentSourceUids;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.mail.mailbox.ImportRecords;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.ImportProgresses;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.client.ImportCommands;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.ImportProgress;
@@ -164,10 +165,10 @@ final class ImportTargets {
     private FolderEntry moveImportFromJunk(String name) throws IOException {
         int junkId = Folders.JUNK.getFolderId();
         FolderState junk = client.peekState(junkId).getState();
-        ImportProgress progress = ImportRecords.getProgress(junk);
-        List<Long> absentUidDeltas = AbsentSourceUids.fetchUids(client, junkId).toDeltas();
+        ImportProgress progress = ImportProgresses.getProgress(junk);
+        List<Long> absentUidDeltas = client.readAbsentSourceUids(junkId).toDeltas();
         // Fails before any change if the stage version cannot replace a progress.
-        client.executeCommand(ImportRecords.createReplacement(junkId, junk, progress, absentUidDeltas));
+        client.executeCommand(ImportCommands.createReplacement(junkId, junk, progress, absentUidDeltas));
         if (client.findFolder(name).isEmpty()) {
             client.executeCommand(MailboxCommand.newBuilder().setCreateFolder(name));
         }
@@ -178,15 +179,15 @@ final class ImportTargets {
             throw new IOException(
                     "it was imported as Junk, and folder=%s has another source. Rename that folder.".formatted(name));
         }
-        MailboxClient.splitBatches(client.readUids(junkId))
+        FolderUids.splitBatches(client.readUids(junkId))
                 .forEach(uids -> client.executeCommand(MailboxCommand.newBuilder()
                         .setFolderId(junkId)
                         .setIsFromImport(true)
                         .addAllUids(uids)
                         .setMoveToFolderId(targetId)));
-        client.executeCommand(ImportRecords.createReplacement(
+        client.executeCommand(ImportCommands.createReplacement(
                 targetId, target, progress.toBuilder().setSourceName(name).build(), absentUidDeltas));
-        client.executeCommand(ImportRecords.createReplacement(junkId, junk, ImportProgress.getDefaultInstance()));
+        client.executeCommand(ImportCommands.createReplacement(junkId, junk, ImportProgress.getDefaultInstance()));
         readProgress();
         return FolderEntry.newBuilder().setName(name).setFolderId(targetId).build();
     }
@@ -237,7 +238,7 @@ final class ImportTargets {
     /** Whether a folder with {@code progress} belongs to another Maildir, or to another folder of this one. */
     boolean hasOtherSource(ImportProgress progress, ImportProgress source) {
         return progress.getSourceUidValidity() != 0
-                && !(ImportRecords.isEmptyImport(progress, source.getSourceName())
+                && !(ImportProgresses.isEmptyImport(progress, source.getSourceName())
                         && progress.getSourceId().equals(source.getSourceId()))
                 && (!hasSameOrigin(progress, source)
                         || (!progress.getSourceName().equals(source.getSourceName())
@@ -250,12 +251,12 @@ final class ImportTargets {
     }
 
     private void readProgress() {
-        MailboxReply catalog = client.runQuery(ImportRecords.createCatalogQuery());
+        MailboxReply catalog = client.runQuery(ImportCommands.createCatalogQuery());
         deletedImports = catalog.getDeletedImportsList();
         progressByFolder.clear();
         for (FolderEntry folder : Folders.listFolders(catalog.getCatalog())) {
             try {
-                ImportProgress progress = ImportRecords.getProgress(
+                ImportProgress progress = ImportProgresses.getProgress(
                         client.peekState(folder.getFolderId()).getState());
                 if (progress.getSourceUidValidity() != 0) {
                     progressByFolder.put(folder, progress);

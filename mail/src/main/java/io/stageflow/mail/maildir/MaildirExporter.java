@@ -8,10 +8,11 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.mailbox.FolderGuid;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
-import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mailbox.StoredMessages;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.MailboxReply;
@@ -230,7 +231,7 @@ public final class MaildirExporter {
         Map<String, Long> omittedCountsByReason = new TreeMap<>();
         try {
             SequenceSet uids = folderClient.readUids(entry.getFolderId());
-            for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+            for (var batches = FolderUids.splitBatches(uids).iterator(); batches.hasNext(); ) {
                 if (messageCount > 0 && !mayContinue.getAsBoolean()) {
                     return false;
                 }
@@ -289,7 +290,7 @@ public final class MaildirExporter {
         for (Map.Entry<Path, StoredMessage> file : files) {
             while (bodies.size() < READ_AHEAD_COUNT && unopenedFiles.hasNext()) {
                 bodies.add(bodyReader.openBody(
-                        MailboxStage.getBodyReference(unopenedFiles.next().getValue()), Priority.DEFERRED));
+                        StoredMessages.getBodyReference(unopenedFiles.next().getValue()), Priority.DEFERRED));
             }
             try (InputStream content = new SequenceInputStream(
                     file.getValue().getHeaderPrefix().newInput(),

@@ -6,15 +6,15 @@ import io.stageflow.core.graph.Upload;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.MailGraph;
-import io.stageflow.mail.mailbox.AbsentSourceUids;
 import io.stageflow.mail.mailbox.FolderGuid;
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.mail.mailbox.ImportRecords;
-import io.stageflow.mail.mailbox.ImportSession;
+import io.stageflow.mail.mailbox.ImportProgresses;
 import io.stageflow.mail.mailbox.Keywords;
-import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
-import io.stageflow.mail.mailbox.MessageUploads;
+import io.stageflow.mail.mailbox.client.ImportCommands;
+import io.stageflow.mail.mailbox.client.ImportSession;
+import io.stageflow.mail.mailbox.client.MailboxClient;
+import io.stageflow.mail.mailbox.client.MessageUploads;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.FolderEntry;
@@ -216,10 +216,10 @@ public final class MaildirImporter {
         return isComplete;
     }
 
-    /** Imports the files that {@link AbsentSourceUids} now have. Returns false if the call must end. */
+    /** Imports the files that absent source UIDs now have. Returns false if the call must end. */
     private boolean importReappearedMessages(SourceFolder source, MailboxCommand template)
             throws IOException, InterruptedException {
-        SequenceSet absentUids = AbsentSourceUids.fetchUids(client, template.getFolderId());
+        SequenceSet absentUids = client.readAbsentSourceUids(template.getFolderId());
         SequenceSet uploadedUids = new SequenceSet();
         boolean isComplete = source.visitSelectedMessages(absentUids, (uid, file) -> {
             if (file == null) {
@@ -232,8 +232,8 @@ public final class MaildirImporter {
         });
         session.awaitCommits();
         if (isComplete && !uploadedUids.isEmpty()) {
-            SequenceSet rejectedUids = SequenceSets.computeIntersection(
-                    uploadedUids, AbsentSourceUids.fetchUids(client, template.getFolderId()));
+            SequenceSet rejectedUids =
+                    SequenceSets.computeIntersection(uploadedUids, client.readAbsentSourceUids(template.getFolderId()));
             if (!rejectedUids.isEmpty()) {
                 throw new IOException("the message of uid=%d was rejected. The limit is %d keywords per folder."
                         .formatted(rejectedUids.getRange(0).start(), Keywords.MAX_COUNT));
@@ -301,7 +301,7 @@ public final class MaildirImporter {
         run.targetFolderIds.add(folderId);
         MailboxReply target = client.peekState(folderId);
         if (deletedImport.isPresent() && target.getState().getSourceUidValidity() == 0) {
-            client.executeCommand(ImportRecords.createReplacement(
+            client.executeCommand(ImportCommands.createReplacement(
                     folderId,
                     target.getState(),
                     deletedImport.get(),
@@ -310,7 +310,7 @@ public final class MaildirImporter {
         }
         FolderState state = target.getState();
         if (earlierTarget.isEmpty()
-                && targets.hasOtherSource(ImportRecords.getProgress(state), source)
+                && targets.hasOtherSource(ImportProgresses.getProgress(state), source)
                 && !uidList.isBlank()) {
             throw new IOException(
                     "the import cannot resume, because folder=%s was imported from another Maildir, or this one had no dovecot-uidlist and has changed. Move its files to a folder with a new name to import them all."

@@ -2,8 +2,9 @@ package io.stageflow.mail.maildir;
 
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Keywords;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
@@ -52,7 +53,7 @@ final class SourceChanges {
 
     /** Each of the ascending {@code entries} is a source UID, with an index of {@code flagSets} in the low bits. */
     private void compareMessages(long[] entries, List<FlagSet> flagSets, SequenceSet unknownUids) {
-        MailboxClient.splitBatches(client.readUids(folderId)).forEach(batch -> {
+        FolderUids.splitBatches(client.readUids(folderId)).forEach(batch -> {
             MailboxReply reply = client.readMessages(folderId, batch);
             for (StoredMessage message : reply.getMessagesList()) {
                 long sourceUid = message.getSourceUid();
@@ -100,7 +101,7 @@ final class SourceChanges {
 
     private void executeCommands(MailboxCommand.Builder command, SequenceSet uids) {
         command.setFolderId(folderId).setIsFromImport(true);
-        MailboxClient.splitBatches(uids)
+        FolderUids.splitBatches(uids)
                 .forEach(batch -> client.executeCommand(command.clearUids().addAllUids(batch)));
     }
 }

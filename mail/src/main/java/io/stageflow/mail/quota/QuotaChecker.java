@@ -3,7 +3,7 @@ package io.stageflow.mail.quota;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.mail.directory.UserDirectory.Account;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

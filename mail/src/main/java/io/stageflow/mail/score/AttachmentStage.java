@@ -2,7 +2,7 @@ package io.stageflow.mail.score;
 
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.StatelessStage;
-import io.stageflow.mail.mailbox.MessageUploads;
+import io.stageflow.mail.mailbox.StoredMessages;
 import io.stageflow.mail.mime.MimeExtractor;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.MailboxCommand;
@@ -17,7 +17,7 @@ public final class AttachmentStage implements StatelessStage<MailboxCommand, Del
             return createFallback(command);
         }
         MailboxCommand.Builder located = command.toBuilder();
-        MessageUploads.getMessage(located).addAllAttachmentOffsets(MimeExtractor.locateAttachments(body));
+        StoredMessages.getUploadedMessage(located).addAllAttachmentOffsets(MimeExtractor.locateAttachments(body));
         return Delivery.newBuilder().setMailboxCommand(located).build();
     }
 

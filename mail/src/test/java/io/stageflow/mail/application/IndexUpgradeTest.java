@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.testing.InMemoryRuntime;
-import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mailbox.stage.MailboxStage;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.RegistryStage;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.mail.lifecycle.KeyShard;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.FolderUids;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +23,7 @@ class RestoreLogTest {
         long firstGap = new RestoreLog(oldSnapshot, "first").reserveUidGap();
 
         assertThat(new RestoreLog(createSnapshot(Duration.ofHours(1)), "second").reserveUidGap())
-                .isGreaterThan(firstGap + MailboxClient.UID_GAP);
+                .isGreaterThan(firstGap + FolderUids.REPLAY_UID_GAP);
         assertThat(new RestoreLog(oldSnapshot, "first").reserveUidGap()).isEqualTo(firstGap);
     }
 

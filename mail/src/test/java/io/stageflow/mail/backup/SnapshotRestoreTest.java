@@ -24,7 +24,7 @@ import io.stageflow.mail.directory.UserStore;
 import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.mail.lifecycle.MailboxInventory;
 import io.stageflow.mail.lifecycle.RestoreTarget;
-import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mailbox.stage.MailboxStage;
 import io.stageflow.mail.proto.BodyRanges;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.KeyCursor;

@@ -6,7 +6,7 @@ import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.testing.InMemoryRuntime;
-import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mailbox.stage.MailboxStage;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.RegistryStage;

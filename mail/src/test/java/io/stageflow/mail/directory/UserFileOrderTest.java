@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.MailboxAssignments.Mailbox;
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import static io.stageflow.mail.mailbox.InterceptingClient.runBefore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.imap.ImapFixture.Client;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stageflow.core.graph.Body;
 import io.stageflow.mail.CountingBody;
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.stageflow.mail.imap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

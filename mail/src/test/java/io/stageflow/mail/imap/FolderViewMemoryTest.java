@@ -9,8 +9,9 @@ import com.sun.management.ThreadMXBean;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.imap.ImapFixture.Client;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.testsupport.ExpectedFailure;
@@ -134,7 +135,7 @@ class FolderViewMemoryTest {
         SequenceSet uids = SequenceSets.createRange(1, 1_000_001);
 
         assertThat(measureAllocatedBytes(
-                        () -> MailboxClient.splitBatches(uids).iterator().next()))
+                        () -> FolderUids.splitBatches(uids).iterator().next()))
                 .isLessThan(2 * SessionMemory.MIN_CONTENT_BYTES);
     }
 

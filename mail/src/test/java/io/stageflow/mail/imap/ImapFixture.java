@@ -20,7 +20,7 @@ import io.stageflow.mail.TestCertificate;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.mailbox.InterceptingClient;
-import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mailbox.stage.MailboxStage;
 import io.stageflow.mail.mime.HeaderExcerpt;
 import io.stageflow.mail.mime.MimeExtractor;
 import io.stageflow.mail.net.IpRange;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.mail.MailGraph;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.ImportOptions.UidValidity;
 import io.stageflow.mail.maildir.MaildirExporter;

@@ -3,8 +3,8 @@ package io.stageflow.mail.imap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.imap.ImapFixture.Client;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.InterceptingClient;
-import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command that fails moves all of its messages or none. */
 class PartialMoveTest {
-    private static final int MESSAGE_COUNT = 2 * MailboxStage.BATCH_SIZE;
+    private static final int MESSAGE_COUNT = 2 * FolderUids.BATCH_SIZE;
 
     @ParameterizedTest
     @ValueSource(strings = {"MOVE 1:* Junk", "RENAME INBOX Archive"})

@@ -9,7 +9,7 @@ import io.stageflow.mail.lifecycle.MailboxInventory;
 import io.stageflow.mail.lifecycle.RestoreTarget;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.InterceptingClient;
-import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.maildir.ExportRun;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.ImportRun;

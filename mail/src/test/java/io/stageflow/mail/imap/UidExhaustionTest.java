@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.imap.ImapFixture.Client;
-import io.stageflow.mail.mailbox.MessageUploads;
+import io.stageflow.mail.mailbox.client.MessageUploads;
 import io.stageflow.mail.maildir.MaildirExporter;
 import io.stageflow.mail.proto.MailboxCommand;
 import java.io.IOException;

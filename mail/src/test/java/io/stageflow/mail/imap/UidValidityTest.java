@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.imap.ImapFixture.Client;
-import io.stageflow.mail.mailbox.MailboxClient;
-import io.stageflow.mail.mailbox.MessageUploads;
+import io.stageflow.mail.mailbox.client.MailboxClient;
+import io.stageflow.mail.mailbox.client.MessageUploads;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.directory.UserDirectory.Account;
-import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mailbox.stage.MailboxStage;
 import io.stageflow.mail.proto.Delivery;
 import java.util.List;
 import java.util.Random;

@@ -8,7 +8,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.directory.UserDirectory.Account;
-import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mailbox.stage.MailboxStage;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.score.ScoreStage;

@@ -1,0 +1,108 @@
+package io.stageflow.mail.mailbox.stage;
+
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.KeyedState;
+import io.stageflow.mail.mailbox.Keywords;
+import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.StoredMessages;
+import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StoredMessage;
+import io.stageflow.mail.search.IndexOutputs;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Copies, moves and expunges messages during one call of the stage, and counts the copies that share a body (I5). */
+record MessageCopies(KeyedState state) {
+    /** Runs a COPY or a MOVE of one batch. The caller saves {@code source}. */
+    void transferMessages(
+            FolderWriter source, List<StoredMessage> messages, MailboxCommand command, MailboxReply.Builder reply) {
+        boolean isMove = command.hasMoveToFolderId();
+        int targetId = isMove ? command.getMoveToFolderId() : command.getCopyToFolderId();
+        CommandConditions.requireName(
+                state, targetId, command.getRequiredTargetName(), MailboxReply.Status.NO_SUCH_TARGET);
+        FolderWriter target = source.openTarget(targetId);
+        boolean isCopyBatch = command.hasCopyBatch() && CommandConditions.isInEffect(state);
+        if (isCopyBatch) {
+            checkCopyBatch(target, messages, command);
+        }
+        boolean keepsSourceUids = command.getIsFromImport() && ImportRecords.isInEffect(state);
+        List<StoredMessage> copies = messages.stream()
+                .map(message -> message.toBuilder()
+                        .clearUid()
+                        .clearAppendId()
+                        .clearChangeNumber()
+                        .setSourceUid(keepsSourceUids ? message.getSourceUid() : 0)
+                        .setKeywordMask(
+                                target.defineKeywords(Keywords.listKeywords(source.folder, message.getKeywordMask())))
+                        .build())
+                .toList();
+        messages.forEach(message -> reply.addUids(message.getUid()));
+        copies.forEach(copy -> reply.addNewUids(target.addMessage(copy)));
+        reply.setNewUidValidity(target.getUidValidity()).setNewUidBase(target.folder.getUidBase());
+        if (isCopyBatch) {
+            new PendingCopies(target.folder).recordBatch(command.getCopyBatch(), reply.getNewUidsList());
+        }
+        if (targetId != source.folderId) {
+            target.saveFolder();
+        }
+        messages.forEach(isMove ? source::removeMessage : message -> changeCopyCount(message, 1));
+    }
+
+    private void checkCopyBatch(FolderWriter target, List<StoredMessage> messages, MailboxCommand command) {
+        if (new PendingCopies(target.folder).isAborted(command.getCopyBatch().getCopyId())) {
+            throw new MailboxException(MailboxReply.Status.COPY_ABORTED);
+        }
+        if (command.getCopyBatch().getRequiresAllMessages() && messages.size() < command.getUidsCount()) {
+            throw new MailboxException(MailboxReply.Status.MESSAGE_EXPUNGED);
+        }
+        MailboxUsage.checkQuota(
+                state,
+                command,
+                messages.stream().mapToLong(StoredMessage::getSizeBytes).sum());
+    }
+
+    void abortCopy(FolderWriter target, MailboxCommand.CopyAbort abort, MailboxReply.Builder reply) {
+        if (!CommandConditions.isInEffect(state)) {
+            throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
+        }
+        PendingCopies pendingCopies = new PendingCopies(target.folder);
+        if (abort.getKeepsCopies() && !pendingCopies.isAborted(abort.getCopyId())) {
+            pendingCopies.removeCopy(abort.getCopyId());
+        } else {
+            List<Long> batch = pendingCopies.takeAbortedBatch(abort.getCopyId(), reply);
+            target.messageTable.readBatch(batch).forEach(message -> expungeMessage(target, message));
+        }
+    }
+
+    private static byte[] createCountKey(StoredMessage message) {
+        return MailboxLayout.COPIES.createKey(0, message.getSequence());
+    }
+
+    void expungeMessage(FolderWriter writer, StoredMessage message) {
+        writer.removeMessage(message);
+        changeCopyCount(message, -1);
+    }
+
+    private void changeCopyCount(StoredMessage message, int difference) {
+        byte[] entryKey = createCountKey(message);
+        byte[] value = state.get(entryKey);
+        int additionalCount = (value == null ? 0 : ByteBuffer.wrap(value).getInt()) + difference;
+        if (additionalCount > 0) {
+            state.put(
+                    entryKey,
+                    ByteBuffer.allocate(Integer.BYTES).putInt(additionalCount).array());
+        } else if (additionalCount == 0) {
+            state.delete(entryKey);
+        } else {
+            byte[] retraction = IndexOutputs.encodeExpunged(message.getSequence());
+            if (state.getStageVersion() == 1) {
+                state.emitOutput(retraction, StoredMessages.getBodyReference(message));
+            } else {
+                state.emitOutput(retraction, BodyReference.EMPTY);
+                state.deleteOutput(message.getSequence());
+            }
+            state.releaseBody(StoredMessages.getBodyReference(message));
+        }
+    }
+}
