@@ -129,6 +129,7 @@ public final class CopyFinder {
                 .thenCompose(batch -> batch.isEmpty()
                         ? CompletableFuture.completedFuture(null)
                         : context.store()
+                                .reader
                                 .readRawRecord(location)
                                 .thenCompose(record -> RecordCodec.isIntact(location.messageId(), record)
                                         ? context.store()

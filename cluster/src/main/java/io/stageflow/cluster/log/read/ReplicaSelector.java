@@ -3,13 +3,14 @@ package io.stageflow.cluster.log.read;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.ReadResult;
+import io.stageflow.cluster.log.ReadResult.Absence;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.RecordLostException;
 import io.stageflow.cluster.log.proto.ReadRequest;
 import io.stageflow.cluster.log.proto.ReadResponse;
 import io.stageflow.cluster.log.store.LogContext;
-import io.stageflow.cluster.log.store.LogStore;
 import io.stageflow.cluster.log.store.PeerTable;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.control.ControlSettings;
@@ -69,6 +70,18 @@ public final class ReplicaSelector {
             this.prefixBytes = prefixBytes;
             this.priority = priority;
             this.untriedNodeIds = new ArrayList<>(nodeIds);
+        }
+
+        void addResult(int nodeId, ReadResult result) {
+            switch (result) {
+                case ReadResult.Intact(byte[] bytes) -> record.complete(bytes);
+                case Absence.MISSING -> {}
+                case Absence.RECLAIMED -> isReclaimed = true;
+                case Absence.DISCARDED -> isDiscarded = true;
+                case Absence.UNREADABLE ->
+                    unreadableNodeIds = Stream.concat(unreadableNodeIds.stream(), Stream.of(nodeId))
+                            .toList();
+            }
         }
     }
 
@@ -311,16 +324,8 @@ public final class ReplicaSelector {
             for (int index = 0; index < reads.size(); index++) {
                 Read read = reads.get(index);
                 read.outstandingCount--;
-                read.isReclaimed |= records.get(index).length == LogStore.RECLAIMED_RECORD.length;
-                read.isDiscarded |= records.get(index).length == LogStore.DISCARDED_RECORD.length;
-                if (records.get(index).length == LogStore.UNREADABLE_RECORD.length) {
-                    read.unreadableNodeIds = Stream.concat(
-                                    read.unreadableNodeIds.stream(), Stream.of(destination.nodeId()))
-                            .toList();
-                }
-                if (RecordCodec.isIntact(read.location.messageId(), records.get(index))) {
-                    read.record.complete(records.get(index));
-                }
+                read.addResult(
+                        destination.nodeId(), ReadResult.fromAttachment(read.location.messageId(), records.get(index)));
                 tryNextCopy(read);
             }
         };
@@ -339,7 +344,7 @@ public final class ReplicaSelector {
                         probeSilentNode(destination.nodeId());
                     }
                     reads.forEach(read -> read.hasUnansweredCopy |= !context.isLost(destination.nodeId()));
-                    completeReads.accept(Collections.nCopies(reads.size(), LogStore.NO_RECORD));
+                    completeReads.accept(Collections.nCopies(reads.size(), Absence.MISSING.toAttachment()));
                 });
     }
 

@@ -3,7 +3,9 @@ package io.stageflow.cluster.log.reclaim;
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.LogMethods;
-import io.stageflow.cluster.log.RecordCodec;
+import io.stageflow.cluster.log.ReadResult;
+import io.stageflow.cluster.log.ReadResult.Absence;
+import io.stageflow.cluster.log.ReadResult.Intact;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.AppendRequest;
 import io.stageflow.cluster.log.proto.BatchHeader;
@@ -11,7 +13,6 @@ import io.stageflow.cluster.log.proto.ListRequest;
 import io.stageflow.cluster.log.proto.ReadRequest;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogReplica;
-import io.stageflow.cluster.log.store.LogStore;
 import io.stageflow.cluster.log.store.Releases;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.BodyReader;
@@ -110,19 +111,21 @@ record PairHandover(LogContext context, RecordLocation pair) {
     }
 
     /** The member verifies each whole record before it truncates it to {@code prefixBytes}. */
-    private CompletableFuture<List<byte[]>> readMemberRecords(int nodeId, BatchHeader batch, int prefixBytes) {
+    private CompletableFuture<List<ReadResult>> readMemberRecords(int nodeId, BatchHeader batch, int prefixBytes) {
         ReadRequest.Builder request = ReadRequest.newBuilder().setPriority(Priority.REPAIR.name());
         listLocations(batch)
                 .forEach(location ->
                         request.addLocations(location.toByteString()).addPrefixSizes(prefixBytes));
         return context.rpc()
                 .call(nodeId, LogMethods.READ, Packet.of(request.build()), LogMethods.TIMEOUT)
-                .thenApply(Packet::attachments);
+                .thenApply(
+                        response -> ReadResult.fromAttachments(RecordLocation.getFirst(batch), response.attachments()));
     }
 
     /** Returns false if this node may still have a record that the member lacks. */
     private CompletableFuture<Boolean> sendBatch(int nodeId, BatchHeader batch, boolean isListed) {
         return context.store()
+                .reader
                 .readRecords(listLocations(batch), Priority.REPAIR)
                 .thenCompose(localRecords -> isListed
                         ? readMemberRecords(nodeId, batch, BodyReader.WHOLE_BODY)
@@ -132,35 +135,38 @@ record PairHandover(LogContext context, RecordLocation pair) {
     }
 
     /** Skips a corrupt batch, which is of no use to the member. */
-    private CompletableFuture<Boolean> sendUnlistedBatch(int nodeId, BatchHeader batch, List<byte[]> records) {
-        if (records.stream().anyMatch(PairHandover::isUnreadable)) {
+    private CompletableFuture<Boolean> sendUnlistedBatch(int nodeId, BatchHeader batch, List<ReadResult> records) {
+        if (records.contains(Absence.UNREADABLE)) {
             return keepBatch(nodeId, batch);
         }
         return IntStream.range(0, records.size())
-                        .allMatch(index -> Releases.isDead(batch, index) || isIntact(batch, index, records.get(index)))
-                ? appendBatch(nodeId, batch, records)
+                        .allMatch(index -> Releases.isDead(batch, index) || records.get(index) instanceof Intact)
+                ? appendBatch(
+                        nodeId,
+                        batch,
+                        records.stream().map(ReadResult::toAttachment).toList())
                 : CompletableFuture.completedFuture(true);
     }
 
     /** An append replaces the member's whole batch, so it must include the records that only the member has. */
     private CompletableFuture<Boolean> replaceDamagedRecords(
-            int nodeId, BatchHeader batch, List<byte[]> localRecords, List<byte[]> memberRecords) {
+            int nodeId, BatchHeader batch, List<ReadResult> localRecords, List<ReadResult> memberRecords) {
         List<byte[]> records = new ArrayList<>();
         boolean hasReplacement = false;
         boolean overwritesUnreadableRecord = false;
         for (int index = 0; index < localRecords.size(); index++) {
-            byte[] localRecord = localRecords.get(index);
-            byte[] memberRecord = memberRecords.get(index);
+            ReadResult localRecord = localRecords.get(index);
+            ReadResult memberRecord = memberRecords.get(index);
             boolean isNeeded = needsIntactCopy(batch, index, memberRecord);
-            if (isIntact(batch, index, localRecord)) {
+            if (localRecord instanceof Intact(byte[] record)) {
                 hasReplacement |= isNeeded;
-                records.add(localRecord);
-            } else if (isIntact(batch, index, memberRecord)) {
-                records.add(memberRecord);
-            } else if (isNeeded && isUnreadable(localRecord)) {
+                records.add(record);
+            } else if (memberRecord instanceof Intact(byte[] record)) {
+                records.add(record);
+            } else if (isNeeded && localRecord == Absence.UNREADABLE) {
                 return keepBatch(nodeId, batch);
             } else {
-                overwritesUnreadableRecord |= isNeeded && isUnreadable(memberRecord);
+                overwritesUnreadableRecord |= isNeeded && memberRecord == Absence.UNREADABLE;
                 records.add(new byte[batch.getRecordSizes(index)]);
             }
         }
@@ -184,7 +190,7 @@ record PairHandover(LogContext context, RecordLocation pair) {
         for (int index = 0; index < records.size(); index++) {
             if (Releases.isDead(batch, index)) {
                 header.setRecordSizes(index, 0);
-                liveRecords.set(index, LogStore.NO_RECORD);
+                liveRecords.set(index, new byte[0]);
             }
         }
         return context.rpc()
@@ -196,20 +202,9 @@ record PairHandover(LogContext context, RecordLocation pair) {
                 .thenApply(_ -> true);
     }
 
-    private static boolean needsIntactCopy(BatchHeader batch, int index, byte[] memberRecord) {
+    private static boolean needsIntactCopy(BatchHeader batch, int index, ReadResult memberRecord) {
         return !Releases.isDead(batch, index)
-                && memberRecord.length != LogStore.RECLAIMED_RECORD.length
-                && memberRecord.length != LogStore.DISCARDED_RECORD.length
-                && !isIntact(batch, index, memberRecord);
-    }
-
-    private static boolean isIntact(BatchHeader batch, int index, byte[] record) {
-        return RecordCodec.isIntact(
-                RecordLocation.getFirst(batch).addToSequence(index).messageId(), record);
-    }
-
-    private static boolean isUnreadable(byte[] record) {
-        return record.length == LogStore.UNREADABLE_RECORD.length;
+                && (memberRecord == Absence.MISSING || memberRecord == Absence.UNREADABLE);
     }
 
     private static List<RecordLocation> listLocations(BatchHeader batch) {

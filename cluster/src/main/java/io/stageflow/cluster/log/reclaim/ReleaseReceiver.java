@@ -3,6 +3,7 @@ package io.stageflow.cluster.log.reclaim;
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.ReadResult;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.RecordHeader;
@@ -93,6 +94,7 @@ public final class ReleaseReceiver {
         return Futures.awaitAll(
                         streams.stream().map(context.streams()::persistStream).toList())
                 .thenCompose(_ -> context.store()
+                        .reader
                         .readRecords(
                                 liveRecords.stream()
                                         .map(live -> live.update().location())
@@ -135,9 +137,9 @@ public final class ReleaseReceiver {
         return true;
     }
 
-    private Decision releaseIfUnreferenced(Decision live, byte[] record) {
+    private Decision releaseIfUnreferenced(Decision live, ReadResult result) {
         RecordUpdate update = live.update();
-        if (!RecordCodec.isIntact(update.location().messageId(), record)) {
+        if (!(result instanceof ReadResult.Intact(byte[] record))) {
             return live;
         }
         RecordHeader header = RecordCodec.decodeHeader(record);

@@ -64,6 +64,8 @@ public final class LogMaintenance {
      */
     private static final Duration REPLACEMENT_RETRY_DELAY = Duration.ofSeconds(1);
 
+    private static final byte[] NO_BYTES = {};
+
     private final LogContext context;
     private final ReplicaSelector selector;
     private final LogCompactor compactor;
@@ -141,7 +143,7 @@ public final class LogMaintenance {
                 this::verifySizesRepeatedly);
         Futures.handleResult(
                 context.environment(),
-                context.store().verifySegmentSizes(Priority.REPAIR),
+                context.store().reader.verifySegmentSizes(Priority.REPAIR),
                 _ -> scheduleCheck.run(),
                 _ -> scheduleCheck.run());
     }
@@ -251,9 +253,10 @@ public final class LogMaintenance {
         return copyBatch(
                         batch,
                         (location, sizeBytes) -> context.store()
+                                .reader
                                 .readRawRecord(location)
                                 .thenApply(record -> record.length == sizeBytes ? record : new byte[sizeBytes])
-                                .exceptionally(_ -> LogStore.NO_RECORD),
+                                .exceptionally(_ -> NO_BYTES),
                         this::appendBatchIfChanged)
                 .exceptionallyCompose(failure -> lacksReadableCopy(failure)
                         ? CompletableFuture.completedFuture(null)
@@ -278,6 +281,7 @@ public final class LogMaintenance {
         return Futures.collectResults(IntStream.range(0, records.size())
                         .filter(index -> records.get(index).length > 0)
                         .mapToObj(index -> context.store()
+                                .reader
                                 .readRawRecord(first.addToSequence(index))
                                 .handle((local, _) -> Arrays.equals(local, records.get(index))))
                         .toList())
@@ -295,16 +299,14 @@ public final class LogMaintenance {
     }
 
     private CompletableFuture<Void> repairBatch(BatchHeader batch) {
-        return copyBatch(
-                        batch,
-                        (_, _) -> CompletableFuture.completedFuture(LogStore.NO_RECORD),
-                        context.store()::appendBatch)
+        return copyBatch(batch, (_, _) -> CompletableFuture.completedFuture(NO_BYTES), context.store()::appendBatch)
                 .thenRun(() -> repairedBytes += Releases.computeLiveBytes(batch));
     }
 
     /** Stores a local batch again. A record without an intact copy keeps its bytes. */
     private CompletableFuture<Void> rewriteBatch(BatchHeader batch) {
-        return copyBatch(batch, (location, _) -> context.store().readRawRecord(location), context.store()::appendBatch);
+        return copyBatch(
+                batch, (location, _) -> context.store().reader.readRawRecord(location), context.store()::appendBatch);
     }
 
     /** Like {@link #rewriteBatch}, but fails if a record's only copy may be one with a read error. */
@@ -313,7 +315,7 @@ public final class LogMaintenance {
                 batch,
                 (location, _) -> selector.readRecord(location, Priority.REPAIR)
                         .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof RecordLostException
-                                ? context.store().readRawRecord(location)
+                                ? context.store().reader.readRawRecord(location)
                                 : CompletableFuture.failedFuture(failure)),
                 context.store()::appendBatch);
     }
@@ -341,7 +343,7 @@ public final class LogMaintenance {
         BatchHeader.Builder header = batch.toBuilder().clearRecordSizes();
         List<CompletableFuture<byte[]>> reads = IntStream.range(0, batch.getRecordSizesCount())
                 .mapToObj(index -> Releases.isDead(batch, index)
-                        ? CompletableFuture.completedFuture(LogStore.NO_RECORD)
+                        ? CompletableFuture.completedFuture(NO_BYTES)
                         : selector.readRecord(first.addToSequence(index), Priority.REPAIR)
                                 .exceptionallyCompose(failure -> {
                                     Throwable cause = Futures.unwrapFailure(failure);
@@ -361,7 +363,7 @@ public final class LogMaintenance {
                                         header.putReleases(
                                                 index,
                                                 Releases.mergeReleases(Releases.getReleases(batch, index), found));
-                                        return LogStore.NO_RECORD;
+                                        return NO_BYTES;
                                     });
                                 }))
                 .toList();
@@ -459,6 +461,7 @@ public final class LogMaintenance {
         Futures.handleResult(
                 context.environment(),
                 context.store()
+                        .reader
                         .verifyBatches(
                                 startKey, RecordLocation.createPairKey(Integer.MAX_VALUE, 0), SCRUB_STEP_BATCH_COUNT),
                 page -> {

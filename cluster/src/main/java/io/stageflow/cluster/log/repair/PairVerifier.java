@@ -113,6 +113,7 @@ public final class PairVerifier {
                 return executor.submit(Priority.REPAIR, this::verifyStore).thenApply(_ -> isStoreVerified = true);
             }
             return context.store()
+                    .reader
                     .verifyBatches(
                             nextKeys.getOrDefault(
                                     pair, RecordLocation.createPairKey(pair.copysetId(), pair.excludedSlot())),

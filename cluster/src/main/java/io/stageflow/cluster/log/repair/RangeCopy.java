@@ -65,6 +65,7 @@ final class RangeCopy {
             return knownBlocks
                     .thenCompose(this::listNextBatches)
                     .thenCompose(batches -> context.store()
+                            .reader
                             .findStoredBatches(batches)
                             .thenCompose(localBatches -> compareBatches(batches, localBatches)));
         }

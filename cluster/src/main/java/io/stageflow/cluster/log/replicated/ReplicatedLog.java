@@ -180,7 +180,7 @@ public final class ReplicatedLog implements MessageLog {
 
     /** Completes when {@link #isIntact} reflects every segment that was deleted or truncated before this call. */
     public CompletableFuture<?> verifySegmentSizes() {
-        return context.store().verifySegmentSizes(Priority.CATCH_UP);
+        return context.store().reader.verifySegmentSizes(Priority.CATCH_UP);
     }
 
     /** See {@link PairVerifier#verifyPairs}. */

@@ -3,6 +3,7 @@ package io.stageflow.cluster.log.store;
 import com.google.protobuf.MessageLite;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.ReadResult;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.ReadResponse;
@@ -46,8 +47,13 @@ public record LogContext(
                 .setMapEpoch(getMap().epoch())
                 .addAllRepairedCopysetIds(peers.getPeer(getNodeId()).repairedCopysetIds)
                 .build();
-        return store.readRecords(locations, priority)
-                .thenCompose(records -> truncateRecords(locations, records, prefixSizes, priority))
+        return store.reader
+                .readRecords(locations, priority)
+                .thenCompose(results -> truncateRecords(
+                        locations,
+                        results.stream().map(ReadResult::toAttachment).toList(),
+                        prefixSizes,
+                        priority))
                 .thenApply(records -> new Packet<>(response, records));
     }
 

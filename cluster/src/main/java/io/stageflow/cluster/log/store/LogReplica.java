@@ -3,6 +3,7 @@ package io.stageflow.cluster.log.store;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.ReadResult;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.StreamId;
@@ -225,15 +226,14 @@ public final class LogReplica {
                         locations -> context.getNanoTime() - deadlineNanos > 0
                                 ? CompletableFuture.completedFuture(null)
                                 : context.store()
+                                        .reader
                                         .readRecords(locations, Priority.CATCH_UP)
                                         .thenAccept(records -> {
                                             for (int index = 0; index < records.size(); index++) {
                                                 MessageId messageId =
                                                         locations.get(index).messageId();
-                                                if (RecordCodec.isIntact(messageId, records.get(index))
-                                                        && RecordCodec.decodeHeader(records.get(index))
-                                                                .getKeysList()
-                                                                .stream()
+                                                if (records.get(index) instanceof ReadResult.Intact(byte[] record)
+                                                        && RecordCodec.decodeHeader(record).getKeysList().stream()
                                                                 .noneMatch(key -> context.getMap()
                                                                                 .findPartitionId(key)
                                                                         == partitionId)) {

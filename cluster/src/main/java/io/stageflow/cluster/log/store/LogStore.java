@@ -4,9 +4,7 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
-import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.BatchHeader;
-import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.ReleaseEntry;
 import io.stageflow.cluster.log.proto.ReleaseList;
 import io.stageflow.cluster.log.proto.SegmentEntry;
@@ -20,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -28,25 +25,8 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The local storage of the message log: group commit for all streams, and checksummed reads. Owned by the event loop.
- */
+/** The local storage of the message log: group commit for all streams. Owned by the event loop. */
 public final class LogStore {
-    /** The result of reading a record that is missing or corrupt. */
-    public static final byte[] NO_RECORD = {};
-
-    /** The result of reading a dead record that its keys have not released. */
-    @SuppressWarnings("MutablePublicArray") // Only the length is read.
-    public static final byte[] DISCARDED_RECORD = {0, 0};
-
-    /** The result of reading a released record. */
-    @SuppressWarnings("MutablePublicArray") // Only the length is read.
-    public static final byte[] RECLAIMED_RECORD = {0};
-
-    /** The result of reading a record with a lasting read error. Its bytes may be intact. */
-    @SuppressWarnings("MutablePublicArray") // Only the length is read.
-    public static final byte[] UNREADABLE_RECORD = {0, 0, 0};
-
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
     private static final int MAX_COMMIT_SIZE_BYTES = 2 << 20;
     /** Bounds the segment bytes that the next start must index again. */
@@ -56,9 +36,6 @@ public final class LogStore {
 
     private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(250);
     private static final int FAILURE_CHECK_COUNT = 8;
-
-    /** {@code nextKey} is empty at the end of the range. */
-    public record VerifiedPage(List<BatchHeader> corruptBatches, Optional<byte[]> nextKey) {}
 
     private record PendingEntry(
             SegmentFiles.Entry entry, int sizeBytes, long arrivalNanos, CompletableFuture<Void> durable) {}
@@ -71,11 +48,12 @@ public final class LogStore {
     private final TaskExecutor writeExecutor;
     public final TaskExecutor readExecutor;
     public final SegmentInspector inspector;
+    public final LogReader reader;
     public final IndexGaps indexGaps;
     public final StoredBlocks storedBlocks;
     private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
     private Consumer<BatchHeader> corruptionListener = _ -> {};
-    private final SegmentReader reader;
+    private final SegmentReader segmentReader;
 
     private Runnable writeFailureListener = () -> {};
     private Runnable damageListener = () -> {};
@@ -101,14 +79,15 @@ public final class LogStore {
         writeExecutor = environment.createBlockingExecutor("log-write", 1);
         readExecutor = environment.createBlockingExecutor("log-read", environment.getReadThreadCount());
         indexGaps = new IndexGaps(environment, segments, index, readExecutor, writeExecutor);
-        reader = new SegmentReader(
+        segmentReader = new SegmentReader(
                 segments,
                 index,
                 indexGaps,
                 environment.getEventLoop()::getNanoTime,
                 batch -> environment.getEventLoop().execute(() -> corruptionListener.accept(batch)));
+        reader = new LogReader(segmentReader, readExecutor, environment.getEventLoop());
         inspector = new SegmentInspector(environment, segments, index, readExecutor, writeExecutor);
-        storedBlocks = new StoredBlocks(environment, segments, index, reader, readExecutor);
+        storedBlocks = new StoredBlocks(environment, segments, index, segmentReader, readExecutor);
         environment.getMetrics().registerCounter("log_written_bytes", "Record bytes that this node stored", () ->
                 (double) writtenBytes);
         environment.getMetrics().registerCounter("log_syncs", "Group commits of the message log", () ->
@@ -247,30 +226,13 @@ public final class LogStore {
         environment.getDisk().evictCachedPages(SegmentFiles.DIRECTORY);
     }
 
-    /** Reports deleted and truncated segments to the damage listener, before the result completes. */
-    public CompletableFuture<?> verifySegmentSizes(Priority priority) {
-        return readExecutor
-                .submit(priority, () -> {
-                    reader.verifySizes();
-                    return true;
-                })
-                .thenRunAsync(() -> {}, environment.getEventLoop());
-    }
-
-    /**
-     * Returns the local copy of each batch, unless the index lacks it or its bytes are missing or known to be damaged.
-     */
-    public CompletableFuture<List<Optional<IndexedBatch>>> findStoredBatches(List<BatchHeader> batches) {
-        return readExecutor.submit(Priority.CATCH_UP, () -> reader.findStoredBatches(batches));
-    }
-
     /** Makes the index durable, deletes segments to which it does not refer, and returns their size in bytes. */
     public CompletableFuture<Long> deleteSegments(Set<Long> segmentIds) {
         return readExecutor.submit(Priority.REPAIR, () -> {
             environment.getKeyValueStore().flush();
             long sizeBytes = 0;
             for (long segmentId : segmentIds) {
-                sizeBytes += reader.deleteSegment(segmentId);
+                sizeBytes += segmentReader.deleteSegment(segmentId);
                 indexGaps.removeGap(segmentId);
             }
             return sizeBytes;
@@ -279,29 +241,6 @@ public final class LogStore {
 
     public <T> CompletableFuture<T> queryIndex(Priority priority, Function<LogIndex, T> query) {
         return readExecutor.submit(priority, () -> query.apply(index));
-    }
-
-    /**
-     * Returns the record at each location, {@link #RECLAIMED_RECORD}, {@link #DISCARDED_RECORD},
-     * {@link #UNREADABLE_RECORD} or {@link #NO_RECORD}.
-     */
-    public CompletableFuture<List<byte[]>> readRecords(List<RecordLocation> locations, Priority priority) {
-        return readExecutor.submit(priority, () -> reader.readRecords(locations, /* isRaw= */ false));
-    }
-
-    /**
-     * Returns the unverified bytes of a live or dead record, or what {@link #readRecords} does if compaction has
-     * removed them. Fails on any read error.
-     */
-    public CompletableFuture<byte[]> readRawRecord(RecordLocation location) {
-        return readExecutor.submit(
-                Priority.CATCH_UP,
-                () -> reader.readRecords(List.of(location), /* isRaw= */ true).getFirst());
-    }
-
-    /** Verifies the first {@code maxCount} batches of a key range. Corrupt ones also go to the corruption listener. */
-    public CompletableFuture<VerifiedPage> verifyBatches(byte[] startKey, byte[] endKey, int maxCount) {
-        return readExecutor.submit(Priority.REPAIR, () -> reader.verifyBatches(startKey, endKey, maxCount));
     }
 
     private CompletableFuture<Void> appendEntry(SegmentFiles.Entry entry) {

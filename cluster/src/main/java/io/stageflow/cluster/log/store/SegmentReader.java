@@ -1,6 +1,8 @@
 package io.stageflow.cluster.log.store;
 
 import io.stageflow.cluster.io.DiskFile;
+import io.stageflow.cluster.log.ReadResult;
+import io.stageflow.cluster.log.ReadResult.Absence;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.BatchHeader;
@@ -45,16 +47,16 @@ final class SegmentReader {
         this.corruptionListener = corruptionListener;
     }
 
-    /** See {@link LogStore#readRecords}. */
-    List<byte[]> readRecords(List<RecordLocation> locations, boolean isRaw) throws IOException {
+    /** See {@link LogReader#readRecords}. */
+    List<ReadResult> readRecords(List<RecordLocation> locations) throws IOException {
         deletionLock.readLock().lock();
         try (RecordCursor cursor = new RecordCursor()) {
-            List<byte[]> records = new ArrayList<>(locations.size());
+            List<ReadResult> records = new ArrayList<>(locations.size());
             // Every failure of the request must be timed from now on, not only the first.
             IOException lastFailure = null;
             for (RecordLocation location : locations) {
                 try {
-                    records.add(cursor.readRecord(location, isRaw));
+                    records.add(cursor.readRecord(location));
                 } catch (IOException failure) {
                     lastFailure = failure;
                 }
@@ -68,8 +70,19 @@ final class SegmentReader {
         }
     }
 
-    /** See {@link LogStore#verifyBatches}. */
-    LogStore.VerifiedPage verifyBatches(byte[] startKey, byte[] endKey, int maxCount) {
+    /** See {@link LogReader#readRawRecord}. */
+    byte[] readRawRecord(RecordLocation location) throws IOException {
+        deletionLock.readLock().lock();
+        try (RecordCursor cursor = new RecordCursor()) {
+            IndexedBatch batch = index.findBatch(location);
+            return batch == null ? new byte[0] : cursor.readBytes(batch, location.getIndexIn(batch.getHeader()));
+        } finally {
+            deletionLock.readLock().unlock();
+        }
+    }
+
+    /** See {@link LogReader#verifyBatches}. */
+    LogReader.VerifiedPage verifyBatches(byte[] startKey, byte[] endKey, int maxCount) {
         deletionLock.readLock().lock();
         try {
             List<IndexedBatch> batches = index.listBatches(startKey, endKey, maxCount);
@@ -80,7 +93,7 @@ final class SegmentReader {
                     corruptBatches.add(batch.getHeader());
                 }
             }
-            return new LogStore.VerifiedPage(
+            return new LogReader.VerifiedPage(
                     corruptBatches,
                     batches.size() < maxCount
                             ? Optional.empty()
@@ -140,7 +153,7 @@ final class SegmentReader {
         return !batches.isEmpty() && segments.isBatchStored(batches.getFirst());
     }
 
-    /** See {@link LogStore#findStoredBatches}. */
+    /** See {@link LogReader#findStoredBatches}. */
     List<Optional<IndexedBatch>> findStoredBatches(List<BatchHeader> headers) {
         deletionLock.readLock().lock();
         try {
@@ -200,46 +213,65 @@ final class SegmentReader {
         /** Read before the index, since a gap ends after its entries are added. */
         private final boolean hasIndexGap = indexGaps.hasGap();
 
-        byte[] readRecord(RecordLocation location, boolean isRaw) throws IOException {
+        ReadResult readRecord(RecordLocation location) throws IOException {
             IndexedBatch batch =
                     lastBatch != null && location.isIn(lastBatch.getHeader()) ? lastBatch : index.findBatch(location);
             lastBatch = batch;
             if (batch == null) {
-                return hasIndexGap && !isRaw ? LogStore.UNREADABLE_RECORD : LogStore.NO_RECORD;
+                return hasIndexGap ? Absence.UNREADABLE : Absence.MISSING;
             }
             BatchHeader header = batch.getHeader();
             int recordIndex = location.getIndexIn(header);
-            if (Releases.isDead(header, recordIndex) && (!isRaw || header.getRecordSizes(recordIndex) == 0)) {
-                return Releases.isOnlyDiscarded(header, recordIndex)
-                        ? LogStore.DISCARDED_RECORD
-                        : LogStore.RECLAIMED_RECORD;
+            if (Releases.isDead(header, recordIndex)) {
+                return Releases.isOnlyDiscarded(header, recordIndex) ? Absence.DISCARDED : Absence.RECLAIMED;
             }
-            long position = batch.getPosition();
-            for (int earlierIndex = 0; earlierIndex < recordIndex; earlierIndex++) {
-                position += header.getRecordSizes(earlierIndex);
-            }
-            if (file == null || segmentId != position >>> 32) {
-                close();
-                segmentId = position >>> 32;
-                file = acquireFile(segmentId);
-            }
-            byte[] record = new byte[header.getRecordSizes(recordIndex)];
+            DiskFile segment = openSegmentOf(batch);
+            byte[] record;
             try {
-                file.read(position & 0xFFFFFFFFL, ByteBuffer.wrap(record));
+                record = readBytes(batch, recordIndex);
             } catch (IOException failure) {
-                reportCorruptBatch(batch);
-                if (isRaw) {
-                    throw failure;
-                }
-                readFailures.requirePermanent(file, position, failure);
-                return LogStore.UNREADABLE_RECORD;
+                readFailures.requirePermanent(segment, computePosition(batch, recordIndex), failure);
+                return Absence.UNREADABLE;
             }
-            readFailures.recordSuccess(position);
-            if (isRaw || RecordCodec.isIntact(location.messageId(), record)) {
-                return record;
+            if (RecordCodec.isIntact(location.messageId(), record)) {
+                return new ReadResult.Intact(record);
             }
             reportCorruptBatch(batch);
-            return LogStore.NO_RECORD;
+            return Absence.MISSING;
+        }
+
+        byte[] readBytes(IndexedBatch batch, int recordIndex) throws IOException {
+            byte[] record = new byte[batch.getHeader().getRecordSizes(recordIndex)];
+            if (record.length == 0) {
+                return record;
+            }
+            DiskFile segment = openSegmentOf(batch);
+            long position = computePosition(batch, recordIndex);
+            try {
+                segment.read(position & 0xFFFFFFFFL, ByteBuffer.wrap(record));
+            } catch (IOException failure) {
+                reportCorruptBatch(batch);
+                throw failure;
+            }
+            readFailures.recordSuccess(position);
+            return record;
+        }
+
+        private DiskFile openSegmentOf(IndexedBatch batch) throws IOException {
+            if (file == null || segmentId != batch.getPosition() >>> 32) {
+                close();
+                segmentId = batch.getPosition() >>> 32;
+                file = acquireFile(segmentId);
+            }
+            return file;
+        }
+
+        private static long computePosition(IndexedBatch batch, int recordIndex) {
+            long position = batch.getPosition();
+            for (int earlierIndex = 0; earlierIndex < recordIndex; earlierIndex++) {
+                position += batch.getHeader().getRecordSizes(earlierIndex);
+            }
+            return position;
         }
 
         @Override
