@@ -32,6 +32,12 @@ final class WalSegments {
      */
     private static final int GROWTH_STEP_BYTES = 256 << 10;
 
+    /**
+     * The padding is written one page at a time. For one large write, Linux allocates one large folio, and then charges
+     * all of it to the process's {@code write_bytes} and dirty limit at every append.
+     */
+    private static final int PAGE_SIZE_BYTES = 4096;
+
     private static final int MAGIC = 0x53465257;
     private static final int FORMAT_VERSION = 3;
     /** Its records lack checksums of the state, and its terms start without an operation. */
@@ -128,7 +134,7 @@ final class WalSegments {
         int paddingBytes = endOffset > Math.max(currentSizeBytes, GROWTH_STEP_BYTES)
                 ? Math.floorMod(-endOffset, GROWTH_STEP_BYTES)
                 : 0;
-        ByteBuffer buffer = ByteBuffer.allocate(SEGMENT_HEADER_SIZE_BYTES + sizeBytes + paddingBytes);
+        ByteBuffer buffer = ByteBuffer.allocate(SEGMENT_HEADER_SIZE_BYTES + sizeBytes);
         if (getOffset(position) == SEGMENT_HEADER_SIZE_BYTES) {
             buffer.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(~FORMAT_VERSION);
         }
@@ -138,7 +144,12 @@ final class WalSegments {
             int checksum = computeChecksum(ByteBuffer.wrap(payload), bufferPosition + buffer.position());
             buffer.putInt(payload.length).putInt(checksum).put(payload);
         }
-        file.write(getOffset(bufferPosition), buffer.slice(0, buffer.position() + paddingBytes));
+        file.write(getOffset(bufferPosition), buffer.flip());
+        for (int offset = endOffset; offset < endOffset + paddingBytes; ) {
+            int zeroCount = PAGE_SIZE_BYTES - offset % PAGE_SIZE_BYTES;
+            file.write(offset, ByteBuffer.allocate(zeroCount));
+            offset += zeroCount;
+        }
         file.sync();
         currentSizeBytes = Math.max(currentSizeBytes, endOffset + paddingBytes);
     }
