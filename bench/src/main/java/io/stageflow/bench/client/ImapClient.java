@@ -2,6 +2,7 @@ package io.stageflow.bench.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.channel.EventLoopGroup;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -23,22 +24,38 @@ public final class ImapClient implements Closeable {
     private static final Pattern EXISTS = Pattern.compile("\\* (\\d+) EXISTS");
     private static final Pattern UID = Pattern.compile("UID (\\d+)");
 
-    private final LineSocket socket = new LineSocket();
+    private static final EventLoopGroup SHARED_LOOPS = ClientLoops.BLOCKING.createGroup(
+            "imap", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4));
+
+    private final LineSocket socket;
     private boolean isAuthenticated;
     private LongConsumer completionListener = _ -> {};
+
+    public ImapClient() {
+        this(SHARED_LOOPS);
+    }
+
+    public ImapClient(EventLoopGroup loops) {
+        socket = new LineSocket(loops);
+    }
 
     /** {@code listener} receives the start of each command, as {@link System#nanoTime}, when the command ends. */
     public void setCompletionListener(LongConsumer listener) {
         completionListener = listener;
     }
 
+    /** Uses TLS unless {@code target} is on loopback. */
     public void connect(InetSocketAddress target) throws IOException {
+        connect(target, /* usesTls= */ !target.getAddress().isLoopbackAddress());
+    }
+
+    public void connect(InetSocketAddress target, boolean usesTls) throws IOException {
         socket.connect(target);
         String greeting = socket.readLine();
         if (!greeting.startsWith("* OK")) {
             throw new IOException("Unexpected greeting=" + greeting);
         }
-        if (!target.getAddress().isLoopbackAddress()) {
+        if (usesTls) {
             runCommands(List.of("STARTTLS"), (_, _) -> {});
             socket.startTls();
         }

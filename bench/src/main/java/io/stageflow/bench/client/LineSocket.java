@@ -1,86 +1,145 @@
 package io.stageflow.bench.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import java.io.BufferedInputStream;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
+import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.Socket;
-import java.security.GeneralSecurityException;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** A blocking connection of a line-based protocol, for use on one virtual thread. */
+/**
+ * A blocking connection of a line-based protocol, for use on one virtual thread. An event loop owns the socket. The
+ * next read reports a failed connect or write.
+ */
 final class LineSocket implements Closeable {
-    private static final SSLSocketFactory TLS_FACTORY = createTlsFactory();
     static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
     static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
-    private final Socket socket = new Socket(Proxy.NO_PROXY);
-    private InputStream input = InputStream.nullInputStream();
-    private OutputStream output = OutputStream.nullOutputStream();
+    private final EventLoopGroup loops;
+    /** At most the responses to the outstanding commands. An empty chunk marks the end of the stream. */
+    private final BlockingQueue<byte[]> chunks = new LinkedBlockingQueue<>();
 
-    void connect(InetSocketAddress target) throws IOException {
-        socket.setTcpNoDelay(true);
-        socket.setSoTimeout((int) DEFAULT_TIMEOUT.toMillis());
+    private ByteBuffer chunk = ByteBuffer.allocate(0);
+    private volatile @Nullable Channel channel;
+    private volatile @Nullable Throwable failure;
 
-        socket.connect(target, (int) CONNECT_TIMEOUT.toMillis());
-        openStreams(socket);
+    LineSocket(EventLoopGroup loops) {
+        this.loops = loops;
     }
 
-    void startTls() throws IOException {
-        openStreams(
-                TLS_FACTORY.createSocket(socket, socket.getInetAddress().getHostAddress(), socket.getPort(), false));
+    void connect(InetSocketAddress target) {
+        ChannelFuture connection = new Bootstrap()
+                .group(loops)
+                .channel(EpollSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
+                .handler(new ChunkCollector())
+                .connect(target);
+        channel = connection.channel();
+        var _ = connection.addListener(result -> {
+            if (!result.isSuccess()) {
+                endStream(result.cause());
+            }
+        });
     }
 
-    void write(String text) throws IOException {
-        output.write(text.getBytes(UTF_8));
+    void startTls() {
+        ClientTls.startTls(Objects.requireNonNull(channel));
+    }
+
+    void write(String text) {
+        Channel openChannel = Objects.requireNonNull(channel);
+        var _ = openChannel.writeAndFlush(ByteBufUtil.writeUtf8(openChannel.alloc(), text));
     }
 
     String readLine() throws IOException {
         StringBuilder line = new StringBuilder();
-        for (int character = input.read(); character != '\n'; character = input.read()) {
-            if (character < 0) {
-                throw new EOFException("The server closed the connection");
-            }
-            line.append((char) character);
+        for (byte character = awaitBytes().get();
+                character != '\n';
+                character = awaitBytes().get()) {
+            line.append((char) Byte.toUnsignedInt(character));
         }
         return line.toString().stripTrailing();
     }
 
     byte[] readBytes(int count) throws IOException {
-        return input.readNBytes(count);
+        byte[] bytes = new byte[count];
+        for (int offset = 0; offset < count; ) {
+            int length = Math.min(count - offset, awaitBytes().remaining());
+            chunk.get(bytes, offset, length);
+            offset += length;
+        }
+        return bytes;
     }
 
-    /** Thread-safe: it interrupts a blocked call. */
+    /** Thread-safe: it ends a blocked read. */
     @Override
-    public void close() throws IOException {
-        socket.close();
+    public void close() {
+        Channel openChannel = channel;
+        if (openChannel != null && openChannel.isOpen()) {
+            var _ = openChannel.close();
+        }
     }
 
-    private void openStreams(Socket source) throws IOException {
-        input = new BufferedInputStream(source.getInputStream());
-        output = source.getOutputStream();
-    }
-
-    /**
-     * Opportunistic TLS between mail servers does not verify certificates (RFC 7435), and benchmark mailboxes hold no
-     * secrets.
-     */
-    private static SSLSocketFactory createTlsFactory() {
+    private ByteBuffer awaitBytes() throws IOException {
+        if (chunk.hasRemaining()) {
+            return chunk;
+        }
         try {
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
-            return context.getSocketFactory();
-        } catch (GeneralSecurityException exception) {
-            throw new IllegalStateException(exception);
+            byte[] bytes = chunks.poll(DEFAULT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+            if (bytes == null) {
+                throw new SocketTimeoutException("No response within timeout=" + DEFAULT_TIMEOUT);
+            }
+            if (bytes.length == 0) {
+                throw new IOException(failure);
+            }
+            chunk = ByteBuffer.wrap(bytes);
+            return chunk;
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    private void endStream(Throwable cause) {
+        if (failure == null) {
+            failure = cause;
+            chunks.add(new byte[0]);
+        }
+    }
+
+    private final class ChunkCollector extends SimpleChannelInboundHandler<ByteBuf> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+            if (bytes.isReadable()) {
+                chunks.add(ByteBufUtil.getBytes(bytes));
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            endStream(new EOFException("The server closed the connection"));
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            endStream(cause);
         }
     }
 }

@@ -10,16 +10,9 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketProtocolFamily;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.ssl.OpenSslContextOption;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,7 +21,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +35,6 @@ public final class SmtpClient {
 
     private static final String HELLO = "EHLO sender.bench.example\r\n";
     private static final byte[] END_OF_DATA = ".\r\n".getBytes(UTF_8);
-    private static final SslContext TLS_CONTEXT = createTlsContext();
 
     private final InetSocketAddress target;
     private final EpollSocketChannel channel;
@@ -71,7 +62,7 @@ public final class SmtpClient {
         Runnable greeted = !usesTls
                 ? ready
                 : () -> sendCommand("STARTTLS\r\n", requireCode(220, refused, () -> {
-                    startTls();
+                    ClientTls.startTls(channel);
                     sendCommand(HELLO, requireCode(250, refused, ready));
                 }));
         replyHandler = requireCode(220, refused, () -> sendCommand(HELLO, requireCode(250, refused, greeted)));
@@ -176,15 +167,6 @@ public final class SmtpClient {
         return code -> (code == expectedCode ? matchAction : mismatchAction).run();
     }
 
-    /**
-     * An engine without a peer name resumes no session, so each handshake is a full one, as between unrelated senders.
-     */
-    private void startTls() {
-        SslHandler handler = TLS_CONTEXT.newHandler(channel.alloc());
-        handler.setHandshakeTimeoutMillis(0);
-        channel.pipeline().addFirst("tls", handler);
-    }
-
     private void sendCommand(CharSequence command, IntConsumer handler) {
         expectReply(handler);
         var _ = channel.writeAndFlush(ByteBufUtil.writeAscii(channel.alloc(), command));
@@ -203,20 +185,6 @@ public final class SmtpClient {
         if (!isClosed) {
             close();
             failureHandler.accept(cause);
-        }
-    }
-
-    /** Opportunistic TLS between mail servers does not verify certificates (RFC 7435). */
-    private static SslContext createTlsContext() {
-        try {
-            return SslContextBuilder.forClient()
-                    .sslProvider(SslProvider.OPENSSL_REFCNT)
-                    .trustManager(InsecureTrustManagerFactory.INSTANCE)
-                    .endpointIdentificationAlgorithm(null)
-                    .option(OpenSslContextOption.GROUPS, new String[] {"x25519", "secp256r1"})
-                    .build();
-        } catch (SSLException exception) {
-            throw new UncheckedIOException(exception);
         }
     }
 

@@ -97,6 +97,10 @@ public final class LocalCluster implements AutoCloseable {
         return directory.toFile().getUsableSpace();
     }
 
+    public BlockDevice readDeviceCounters() throws IOException {
+        return BlockDevice.readCounters(directory);
+    }
+
     public ClusterMonitor openMonitor() throws IOException {
         ClusterMonitor monitor = ClusterMonitor.open(directory.resolve("cluster.json"));
         return userFile == null ? monitor : new ClusterMonitor(userFile.applyTo(monitor.cluster()));

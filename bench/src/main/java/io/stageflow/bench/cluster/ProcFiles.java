@@ -21,18 +21,6 @@ public record ProcFiles(List<ClusterFile.Node> nodes) {
                 .toList();
     }
 
-    public long sumWrittenBytes() throws IOException {
-        String prefix = "write_bytes: ";
-        long totalBytes = 0;
-        for (ClusterFile.Node node : nodes) {
-            totalBytes += Files.readAllLines(Path.of("/proc/" + node.pid() + "/io")).stream()
-                    .filter(line -> line.startsWith(prefix))
-                    .mapToLong(line -> Long.parseLong(line.substring(prefix.length())))
-                    .sum();
-        }
-        return totalBytes;
-    }
-
     /** Returns the CPU time of the nodes' JIT compiler threads that are still alive. */
     public double sumCompilerSeconds() throws IOException {
         long totalNanos = 0;

@@ -1,5 +1,6 @@
 package io.stageflow.bench.load;
 
+import io.netty.channel.EventLoopGroup;
 import io.stageflow.bench.client.ImapClient;
 import io.stageflow.bench.cluster.ClusterFile;
 import java.io.IOException;
@@ -31,6 +32,7 @@ final class DeliveryProbe {
     private static final int MAX_FETCHED_COUNT = 16;
 
     private final ClusterFile cluster;
+    private final EventLoopGroup loops;
     private final int mailbox;
     private final String messageId;
     private final long acceptedNanos = System.nanoTime();
@@ -41,7 +43,8 @@ final class DeliveryProbe {
     private volatile String lastPollResult = "none";
 
     /** Call it when the message gets its 250. */
-    DeliveryProbe(ClusterFile cluster, int mailbox, String messageId) {
+    DeliveryProbe(ClusterFile cluster, EventLoopGroup loops, int mailbox, String messageId) {
+        this.loops = loops;
         this.cluster = cluster;
         this.mailbox = mailbox;
         this.messageId = messageId;
@@ -84,7 +87,7 @@ final class DeliveryProbe {
         for (int nodeNumber = firstNodeNumber;
                 visible.getCount() > 0 && !Thread.currentThread().isInterrupted();
                 nodeNumber++) {
-            try (ImapClient client = new ImapClient()) {
+            try (ImapClient client = new ImapClient(loops)) {
                 client.connect(cluster.selectNode(nodeNumber).getImapAddress());
                 client.logIn(cluster.formatAddress(mailbox), cluster.imapPassword());
                 long pollNanos = System.nanoTime();

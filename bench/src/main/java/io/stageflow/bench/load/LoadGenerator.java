@@ -1,9 +1,7 @@
 package io.stageflow.bench.load;
 
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.stageflow.bench.client.ClientLoops;
 import io.stageflow.bench.cluster.ClusterFile;
 import io.stageflow.bench.history.History;
 import io.stageflow.bench.history.Transaction;
@@ -38,6 +36,9 @@ public final class LoadGenerator implements AutoCloseable {
     final Traffic traffic;
     final History history;
     final List<Target> targets;
+    /** Separate from the senders' loops, whose lag would otherwise count as IMAP latency. */
+    final EventLoopGroup imapLoops;
+
     private final LoadStatistics statistics = new LoadStatistics();
     private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
     private final EventLoopGroup loops;
@@ -51,7 +52,13 @@ public final class LoadGenerator implements AutoCloseable {
     private volatile double samplesPerSecond;
 
     /** Prepares to send {@code messageCount} different messages. */
-    public LoadGenerator(ClusterFile cluster, Traffic traffic, History history, long seed, long messageCount) {
+    public LoadGenerator(
+            ClusterFile cluster,
+            Traffic traffic,
+            History history,
+            ClientLoops clientLoops,
+            long seed,
+            long messageCount) {
         this.cluster = cluster;
         this.traffic = traffic;
         this.history = history;
@@ -63,8 +70,8 @@ public final class LoadGenerator implements AutoCloseable {
                 .map(node -> new Target(node.id(), node.getSmtpAddress(), new AtomicInteger(), maxConnectionCount))
                 .toList();
         int loopCount = Math.min(MAX_LOOP_COUNT, Runtime.getRuntime().availableProcessors());
-        this.loops = new MultiThreadIoEventLoopGroup(
-                loopCount, new DefaultThreadFactory("load", true), EpollIoHandler.newFactory());
+        this.loops = clientLoops.createGroup("load", loopCount);
+        this.imapLoops = clientLoops.createGroup("readers", Math.ceilDiv(loopCount, 4));
         SplittableRandom random = new SplittableRandom(seed);
         long firstNumber = random.nextLong(Long.MAX_VALUE / 2);
         long count = Math.min(messageCount, MAX_MESSAGE_COUNT);
@@ -138,6 +145,7 @@ public final class LoadGenerator implements AutoCloseable {
             probeThreads.shutdownNow();
         }
         probeThreads.close();
+        var _ = imapLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).await();
     }
 
     boolean isStopped() {
@@ -164,7 +172,8 @@ public final class LoadGenerator implements AutoCloseable {
             readers.recordDelivery(mailbox);
         }
         if (samplesPerSecond > 0 && !isStopped && traffic.recipients().isRarelyUsed(mailbox) && claimSample()) {
-            DeliveryProbe probe = new DeliveryProbe(cluster, mailbox, history.formatMessageId(transaction.id()));
+            DeliveryProbe probe =
+                    new DeliveryProbe(cluster, imapLoops, mailbox, history.formatMessageId(transaction.id()));
             probeThreads.execute(() -> {
                 statistics.recordDelivery(probe.measureDelivery());
                 String result = probe.describeTimeout();

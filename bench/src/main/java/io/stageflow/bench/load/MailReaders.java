@@ -84,8 +84,8 @@ final class MailReaders implements AutoCloseable {
             return;
         }
         threads.execute(() -> {
-            try (ImapClient client = new ImapClient()) {
-                client.connect(node.getImapAddress());
+            try (ImapClient client = new ImapClient(generator.imapLoops)) {
+                client.connect(node.getImapAddress(), /* usesTls= */ true);
                 client.setCompletionListener(startNanos -> {
                     if (isHealthy.getAsBoolean()) {
                         statistics.recordSince(Latency.IMAP_COMMAND, startNanos);

@@ -1,5 +1,6 @@
 package io.stageflow.bench.scenario;
 
+import io.stageflow.bench.client.ClientLoops;
 import io.stageflow.bench.cluster.ClusterFile;
 import io.stageflow.bench.cluster.ClusterMonitor;
 import io.stageflow.bench.cluster.GeneratorGroup;
@@ -109,9 +110,11 @@ public final class BenchRun implements AutoCloseable {
         }
     }
 
-    /** Returns the bytes that the nodes have written to disk, or NaN for a cluster that this process did not start. */
+    /** Returns the bytes written to the nodes' block device, or NaN for a cluster that this process did not start. */
     double sumWrittenBytes() throws IOException {
-        return localCluster == null ? Double.NaN : (double) new ProcFiles(localCluster.listNodes()).sumWrittenBytes();
+        return localCluster == null
+                ? Double.NaN
+                : localCluster.readDeviceCounters().writtenBytes();
     }
 
     /** Returns NaN for a cluster that this process did not start. */
@@ -151,8 +154,11 @@ public final class BenchRun implements AutoCloseable {
     }
 
     LoadGenerator createGenerator(Traffic generatorTraffic, long messageCount) {
-        generators.add(
-                new LoadGenerator(monitor.cluster(), generatorTraffic, history, random.nextLong(), messageCount));
+        // Nodes that share the CPUs freely, as in the demo, yield no figure per core.
+        ClientLoops loops =
+                localCluster != null && Double.isNaN(getAllottedCores()) ? ClientLoops.BLOCKING : ClientLoops.POLLING;
+        generators.add(new LoadGenerator(
+                monitor.cluster(), generatorTraffic, history, loops, random.nextLong(), messageCount));
         return generators.getLast();
     }
 
