@@ -50,11 +50,12 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
             extended.setHasTimedUidValidity(catalog.getHasTimedUidValidity() || catalog.getCreatedCount() == 0);
             FolderWriter writer = openFolder(folderId);
             RetiredValue retired = readRetiredValue(catalog, name);
-            writer.assignUidValidity(
-                    FolderWriter.canAdoptUidValidity(retired.storedValue(), proposedUidValidity)
+            writer.uidValidity.assignValue(
+                    FolderUidValidity.canAdoptValue(retired.storedValue(), proposedUidValidity)
                             ? retired.storedValue()
                             : retired.maxLostValue(),
-                    proposedUidValidity);
+                    proposedUidValidity,
+                    epochSeconds);
             writer.saveFolder();
         }
         CatalogStore.writeExcerpt(state, catalog, extended.build());
@@ -85,7 +86,7 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
         writer.deleteFolder();
         ImportRecords.recordDeletion(state, writer.folder, name, absentUidDeltas);
         if (state.getStageVersion() > 1) {
-            retireValue(catalog, name, writer.getUidValidity());
+            retireValue(catalog, name, writer.uidValidity.getValue());
         }
         CatalogStore.writeExcerpt(state, catalog, CatalogChanges.removeFolder(catalog, folder));
     }
@@ -134,17 +135,19 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
         }
         CatalogStore.writeExcerpt(state, catalog, renamed);
         // One folder can take the name that another leaves, so all old names are retired first.
-        writersByOldName.forEach((folderName, writer) -> retireValue(catalog, folderName, writer.getUidValidity()));
+        writersByOldName.forEach(
+                (folderName, writer) -> retireValue(catalog, folderName, writer.uidValidity.getValue()));
         writersByNewName.forEach((folderName, writer) -> {
             RetiredValue retired = readRetiredValue(catalog, folderName);
             // A restored cluster does not know the values that the former one has retired.
-            if (writer.getUidValidity() <= retired.storedValue()
+            if (writer.uidValidity.getValue() <= retired.storedValue()
                     || !writer.folder.getRestoredSourceName().isEmpty()) {
-                String guid =
-                        FolderGuid.computeGuid(state.getKey(), writer.folderId, writer.getUidValidity(), writer.folder);
-                writer.assignUidValidity(Math.max(retired.maxLostValue(), writer.getUidValidity()), 0);
+                String guid = FolderGuid.computeGuid(
+                        state.getKey(), writer.folderId, writer.uidValidity.getValue(), writer.folder);
+                writer.uidValidity.assignValue(
+                        Math.max(retired.maxLostValue(), writer.uidValidity.getValue()), 0, epochSeconds);
                 if (ImportRecords.isInEffect(state)) {
-                    writer.folder.setGuid(guid).setGuidUidValidity(writer.getUidValidity());
+                    writer.folder.setGuid(guid).setGuidUidValidity(writer.uidValidity.getValue());
                 }
                 writer.saveFolder();
             }
@@ -183,9 +186,9 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
         }
         long minValue = lossSeconds + state.getLossNumber();
         long raisedValue = entry.hasRemaining()
-                ? LossUidValidity.raiseWithLead(value, minValue, entry.getLong())
-                : LossUidValidity.raiseWithoutLead(value, minValue);
-        return new RetiredValue(value, raisedValue + LossUidValidity.MAX_LOST_LEAD_SECONDS);
+                ? FolderUidValidity.raiseWithLead(value, minValue, entry.getLong())
+                : FolderUidValidity.raiseWithoutLead(value, minValue);
+        return new RetiredValue(value, raisedValue + FolderUidValidity.MAX_LOST_LEAD_SECONDS);
     }
 
     private static byte[] createRetiredKey(String name) {

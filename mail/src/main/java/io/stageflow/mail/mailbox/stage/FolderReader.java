@@ -37,6 +37,7 @@ class FolderReader {
     final int folderId;
     final FolderState.Builder folder;
     final MessageTable messageTable;
+    final FolderUidValidity uidValidity;
     /** Whether the folder had no UIDVALIDITY before this call. */
     final boolean lacksUidValidity;
 
@@ -52,34 +53,11 @@ class FolderReader {
         this.lacksUidValidity = value == null && !isMailboxOfVersion1(reader, folderId);
         this.folder = Codec.decodeTrusted(FolderState::parseFrom, value).toBuilder();
         this.messageTable = new MessageTable(reader, folderId, folder);
-        applyLossTime();
+        this.uidValidity = new FolderUidValidity(reader, folderId, folder);
         if (folder.getLastUid() + countNewReplays() * FolderUids.REPLAY_UID_GAP > FolderUids.MAX_SKIPPED_UID) {
             folder.setUidValidityOffset(folder.getUidValidityOffset() + countNewReplays())
                     .setReplayCount(reader.getReplayCount());
         }
-    }
-
-    /**
-     * Raises the UIDVALIDITY to that of a folder created at the last loss. It then exceeds the values of the lost
-     * operations, even if those include another loss.
-     */
-    private void applyLossTime() {
-        long lossSeconds = reader.getLossEpochSeconds();
-        if (lossSeconds == folder.getLossEpochSeconds()) {
-            return;
-        }
-        // Lost commands may have deleted the folder and reused its name.
-        long minValue = lossSeconds + (Folders.isPermanent(folderId) ? 0 : LossUidValidity.MAX_LOST_LEAD_SECONDS);
-        long value = folderId + folder.getUidValidityOffset();
-        if (folder.hasUidValidityLeadSeconds()) {
-            value = LossUidValidity.raiseWithLead(value, minValue, folder.getUidValidityLeadSeconds());
-        } else {
-            if (!folder.hasUidValidityBeforeLosses()) {
-                folder.setUidValidityBeforeLosses(value);
-            }
-            value = Math.max(value, LossUidValidity.raiseWithoutLead(folder.getUidValidityBeforeLosses(), minValue));
-        }
-        folder.setUidValidityOffset(value - folderId).setLossEpochSeconds(lossSeconds);
     }
 
     /** In such a mailbox, clients may have seen the id of an unused INBOX or Junk as its UIDVALIDITY. */
@@ -97,13 +75,9 @@ class FolderReader {
         return reader.getReplayCount() - folder.getReplayCount();
     }
 
-    final long getUidValidity() {
-        return folderId + reader.getLossNumber() + folder.getUidValidityOffset();
-    }
-
     final void describeFolder(MailboxReply.Builder reply) {
         reply.setState(folder.clone().clearDeliveries())
-                .setUidValidity(getUidValidity())
+                .setUidValidity(uidValidity.getValue())
                 .setReplayCount(reader.getReplayCount());
     }
 

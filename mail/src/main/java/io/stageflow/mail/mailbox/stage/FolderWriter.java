@@ -3,7 +3,6 @@ package io.stageflow.mail.mailbox.stage;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.util.SequenceSet;
-import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxException;
@@ -25,14 +24,9 @@ import java.util.function.LongConsumer;
 final class FolderWriter extends FolderReader {
     private static final int EXPUNGED_BLOCK_SIZE = 4096;
 
-    private static final long MAX_UID_VALIDITY = 0xffffffffL;
-
-    /** A greater UIDVALIDITY would leave no room for loss generations. */
-    private static final long MAX_ADOPTED_UID_VALIDITY = MAX_UID_VALIDITY - (1 << 27);
-
     private final KeyedState state;
-    private final long epochSeconds;
-    private final boolean isVersion1;
+    final long epochSeconds;
+    final boolean isVersion1;
     private final FlagIndex flagIndex;
     private final SequenceSet flaggedUids = new SequenceSet();
     private final SequenceSet expungedUids = new SequenceSet();
@@ -49,7 +43,7 @@ final class FolderWriter extends FolderReader {
         flagIndex = new FlagIndex(state, folderId);
         if (lacksUidValidity) {
             folder.setHasTimedUidValidity(true);
-            assignUidValidity(0, 0);
+            uidValidity.assignValue(0, 0, epochSeconds);
         }
     }
 
@@ -65,32 +59,6 @@ final class FolderWriter extends FolderReader {
         return targetId == folderId
                 ? this
                 : openFolder(state, targetId, MailboxReply.Status.NO_SUCH_TARGET, epochSeconds);
-    }
-
-    /**
-     * Assigns a value above {@code previousValue}: {@code proposedValue} if possible, and otherwise the time, which
-     * also exceeds the values of an earlier cluster or account.
-     */
-    void assignUidValidity(long previousValue, long proposedValue) {
-        long value = canAdoptUidValidity(previousValue, proposedValue)
-                ? proposedValue
-                : Math.max(previousValue % MAX_UID_VALIDITY + 1, getClockUidValidity());
-        setUidValidity(value);
-    }
-
-    private void setUidValidity(long value) {
-        folder.setUidValidityOffset(folder.getUidValidityOffset() + value - getUidValidity());
-        if (CommandConditions.isInEffect(state)) {
-            folder.setUidValidityLeadSeconds(Math.max(0, value - getClockUidValidity()));
-        }
-    }
-
-    private long getClockUidValidity() {
-        return Math.max(epochSeconds, state.getLossEpochSeconds()) + state.getLossNumber();
-    }
-
-    static boolean canAdoptUidValidity(long previousValue, long proposedValue) {
-        return proposedValue > previousValue && proposedValue <= MAX_ADOPTED_UID_VALIDITY;
     }
 
     /** Returns the mask of {@code keywords}. It writes nothing, so a command calls it before its first change. */
@@ -138,7 +106,7 @@ final class FolderWriter extends FolderReader {
         assignUid(message, uid -> messageTable.addDelivery(state, uid, message.getSequence()));
     }
 
-    private long putAtNextUid(StoredMessage message) {
+    long putAtNextUid(StoredMessage message) {
         return assignUid(message, uid -> putMessage(uid, message));
     }
 
@@ -156,11 +124,11 @@ final class FolderWriter extends FolderReader {
     private void prepareLocalUid() {
         skipReplayGap();
         if (folder.getLastSourceUid() < folder.getReservedSourceUid()) {
-            replaceSourceUidValidity();
+            uidValidity.replaceSourceValue(epochSeconds);
         }
     }
 
-    private void skipReplayGap() {
+    void skipReplayGap() {
         long gap = countNewReplays() * FolderUids.REPLAY_UID_GAP;
         if (gap > 0) {
             skipUids(folder.getLastUid() + gap);
@@ -193,7 +161,7 @@ final class FolderWriter extends FolderReader {
     }
 
     /** Emits the output of a new message, and returns its stored form. */
-    private StoredMessage emitMessage(MailboxCommand.Append append) {
+    StoredMessage emitMessage(MailboxCommand.Append append) {
         List<String> keywords = append.getFlags().getKeywordsList();
         // A message that must not be refused is stored without the keywords that have lost their bits.
         long keywordMask = isVersion1
@@ -208,143 +176,6 @@ final class FolderWriter extends FolderReader {
                 .setFlagMask(append.getFlags().getFlagMask())
                 .setKeywordMask(keywordMask)
                 .build();
-    }
-
-    /**
-     * Adds the messages that earlier batches did not. An unused folder takes over the source's UIDVALIDITY, and gives
-     * it up if another message has taken a UID that the source has used.
-     *
-     * @param startReplayCount the partition's replay count when this run of the import began
-     */
-    void importMessages(MailboxCommand.Import batch, long startReplayCount, MailboxReply.Builder reply) {
-        long sourceValidity = batch.getSourceUidValidity();
-        boolean hasImportRecords = ImportRecords.isInEffect(state);
-        if (!hasImportRecords && hasOtherSourceUidValidity(batch)) {
-            throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED);
-        }
-        batch.getMessagesList()
-                .forEach(append -> defineKeywords(append.getFlags().getKeywordsList()));
-        selectImportedUidValidity(batch);
-        if (hasImportRecords && (batch.getReservedSourceUid() != 0 || batch.getMessagesCount() > 0)) {
-            reserveSourceUids(batch, startReplayCount);
-        } else if (folder.getLastUid() == 0) {
-            folder.setReplayCount(state.getReplayCount());
-        }
-        if (hasImportRecords) {
-            ImportRecords.recordSourceName(folder, batch);
-        }
-        folder.setSourceUidValidity(sourceValidity);
-        if (folder.getSourceId().isEmpty()) {
-            folder.setSourceId(batch.getSourceId());
-        }
-        // The source has assigned the UIDs that continue its numbering, so only other messages need a replay's gap.
-        if (isVersion1 || folder.getLastUid() > folder.getLastSourceUid()) {
-            skipReplayGap();
-        }
-        // A replay has no order between writers. A message that follows its successors gets the next free UID.
-        SequenceSet skippedUids = SequenceSet.fromDeltas(folder.getSkippedSourceUidsList());
-        skippedUids.addRange(folder.getLastSourceUid() + 1, batch.getPreviousSourceUid() + 1);
-        for (MailboxCommand.Append append : batch.getMessagesList()) {
-            long sourceUid = append.getMessage().getUid();
-            // A replay lacks the command that expunged the earlier message of a reappeared UID.
-            boolean hasReappeared = hasImportRecords
-                    && batch.getHasReappearedUids()
-                    && (AbsentSourceUids.removeUid(state, folderId, sourceUid)
-                            || startReplayCount != state.getReplayCount());
-            if (sourceUid > folder.getLastSourceUid()) {
-                recordSourceGap(batch, sourceUid);
-                advanceSourceUid(sourceUid);
-                skipUids(sourceUid - 1);
-            } else if (hasReappeared || skippedUids.contains(sourceUid)) {
-                skippedUids.removeRange(batch.getPreviousSourceUid() + 1, sourceUid + 1);
-                skipReplayGap();
-                replaceSourceUidValidity();
-            } else {
-                state.releaseBody(StoredMessages.getBodyReference(append.getMessage()));
-                continue;
-            }
-            StoredMessage.Builder message = emitMessage(append).toBuilder();
-            if (hasImportRecords && batch.getIsRestore()) {
-                message.setSourceUid(append.getMessage().getSourceUid());
-            }
-            reply.addNewUids(putAtNextUid(message.build()));
-            folder.setLastClaimedUid(folder.getLastUid());
-        }
-        folder.clearSkippedSourceUids().addAllSkippedSourceUids(skippedUids.toDeltas());
-        if (batch.getLastSourceUid() > folder.getLastSourceUid()) {
-            recordSourceGap(batch, batch.getLastSourceUid() + 1);
-            advanceSourceUid(batch.getLastSourceUid());
-            skipUids(batch.getLastSourceUid());
-        }
-    }
-
-    /** Records that the source has no message between the previous one of {@code batch} and {@code endUid}. */
-    private void recordSourceGap(MailboxCommand.Import batch, long endUid) {
-        long startUid = Math.max(folder.getLastSourceUid(), batch.getPreviousSourceUid()) + 1;
-        if (startUid < endUid && !batch.getIsRestore()) {
-            AbsentSourceUids.addUids(state, folderId, SequenceSets.createRange(startUid, endUid));
-        }
-    }
-
-    void replaceProgress(MailboxCommand.ProgressReplacement replacement) {
-        ImportRecords.replaceProgress(state, folder, replacement);
-        deleteEntries(MailboxLayout.ABSENT_SOURCE_UIDS);
-        AbsentSourceUids.addUids(state, folderId, SequenceSet.fromDeltas(replacement.getAbsentSourceUidsList()));
-    }
-
-    /** An import can omit a replay's gap only for UIDs that it had reserved before that replay. */
-    private void reserveSourceUids(MailboxCommand.Import batch, long startReplayCount) {
-        boolean hasSourceUidValidity = getUidValidity() == batch.getSourceUidValidity();
-        if (hasSourceUidValidity && folder.getLastUid() == 0 && folder.getSourceUidValidity() == 0) {
-            folder.setReplayCount(Math.min(startReplayCount, state.getReplayCount()))
-                    .setReservedSourceUid(batch.getReservedSourceUid());
-        }
-        long lastSafeUid =
-                Math.max(folder.getLastSourceUid(), hasSourceUidValidity ? folder.getReservedSourceUid() : 0);
-        if (batch.getMessagesList().stream()
-                .anyMatch(append -> append.getMessage().getUid() > lastSafeUid)) {
-            skipReplayGap();
-        }
-        if (countNewReplays() == 0) {
-            folder.setReservedSourceUid(Math.max(folder.getReservedSourceUid(), batch.getReservedSourceUid()));
-        }
-    }
-
-    private void selectImportedUidValidity(MailboxCommand.Import batch) {
-        long sourceValue = batch.getSourceUidValidity();
-        long previousValue = lacksUidValidity ? 0 : getUidValidity();
-        if (batch.getRenewsUidValidity()) {
-            if (getUidValidity() <= sourceValue) {
-                assignUidValidity(sourceValue, 0);
-            }
-        } else if (folder.getLastUid() == 0 && (isVersion1 || canAdoptUidValidity(previousValue, sourceValue))) {
-            setUidValidity(sourceValue);
-        } else if (hasOtherSourceUidValidity(batch) && previousValue <= sourceValue) {
-            // A rename has raised the source's value. Only a folder with the source's UIDs can adopt it.
-            assignUidValidity(
-                    previousValue == folder.getSourceUidValidity() ? previousValue : sourceValue, sourceValue);
-        }
-    }
-
-    private boolean hasOtherSourceUidValidity(MailboxCommand.Import batch) {
-        return folder.getSourceUidValidity() != 0 && folder.getSourceUidValidity() != batch.getSourceUidValidity();
-    }
-
-    private void advanceSourceUid(long sourceUid) {
-        if (folder.getLastUid() > folder.getLastSourceUid()) {
-            replaceSourceUidValidity();
-        }
-        folder.setLastSourceUid(sourceUid);
-    }
-
-    private void replaceSourceUidValidity() {
-        if (getUidValidity() == folder.getSourceUidValidity()) {
-            if (isVersion1) {
-                setUidValidity(getUidValidity() + 1);
-            } else {
-                assignUidValidity(getUidValidity(), 0);
-            }
-        }
     }
 
     StoredMessage setFlags(StoredMessage message, int flagMask, long keywordMask, boolean isFromImport) {
@@ -392,7 +223,7 @@ final class FolderWriter extends FolderReader {
                 MailboxLayout.SIZES);
     }
 
-    private void deleteEntries(MailboxLayout... kinds) {
+    void deleteEntries(MailboxLayout... kinds) {
         List<byte[]> entryKeys = new ArrayList<>();
         for (MailboxLayout kind : kinds) {
             kind.scanEntries(state, folderId, 0, Long.MAX_VALUE, (entryKey, _) -> entryKeys.add(entryKey));

@@ -181,9 +181,9 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                 AbsentSourceUids.addUids(state, command.getFolderId(), sourceUids);
             }
             case ABORT_COPY -> new MessageCopies(state).abortCopy(writer, command.getAbortCopy(), reply);
-            case PREPARE_UID_BASE, COMMIT_UID_BASE -> UidValidityCommands.applyRenumbering(state, writer, command);
-            case UID_VALIDITY_FLOOR -> UidValidityCommands.applyFloor(state, writer, command.getUidValidityFloor());
-            case REPLACE_PROGRESS -> writer.replaceProgress(command.getReplaceProgress());
+            case PREPARE_UID_BASE, COMMIT_UID_BASE -> writer.uidValidity.applyRenumbering(command);
+            case UID_VALIDITY_FLOOR -> writer.uidValidity.applyFloor(command);
+            case REPLACE_PROGRESS -> new FolderImporter(state, writer).replaceProgress(command.getReplaceProgress());
             case CLAIM_RECENT_UP_TO_UID ->
                 writer.folder.setLastClaimedUid(
                         Math.max(writer.folder.getLastClaimedUid(), command.getClaimRecentUpToUid()));
@@ -226,24 +226,10 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                     state, command.getFolderId(), MailboxReply.Status.NO_SUCH_TARGET, command.getEpochSeconds());
             if (command.hasAppend()) {
                 reply.addNewUids(writer.appendMessage(command.getAppend()));
-            } else if (ImportRecords.isInEffect(state)
-                    && ImportRecords.hasOtherSource(writer.folder, command.getImportMessages())) {
-                if (!isReplayed) {
-                    throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED);
-                }
-                // A replay lacks the commands that replaced the folder's progress between two sources.
-                for (MailboxCommand.Append append : command.getImportMessages().getMessagesList()) {
-                    writer.appendMessage(append.toBuilder()
-                            .setMessage(append.getMessage().toBuilder().clearUid())
-                            .build());
-                }
-            } else if (!isReplayed
-                    && command.getImportMessages().getPreviousSourceUid() > writer.folder.getLastSourceUid()) {
-                throw new MailboxException(MailboxReply.Status.PREVIOUS_MESSAGE_MISSING);
             } else {
-                writer.importMessages(command.getImportMessages(), command.getReplayCount(), reply);
+                new FolderImporter(state, writer).applyBatch(command, isReplayed, reply);
             }
-            reply.setNewUidValidity(writer.getUidValidity());
+            reply.setNewUidValidity(writer.uidValidity.getValue());
             writer.saveFolder();
         } catch (MailboxException rejection) {
             for (MailboxCommand.Append append : command.hasAppend()

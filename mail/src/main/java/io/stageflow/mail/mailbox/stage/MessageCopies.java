@@ -39,7 +39,7 @@ record MessageCopies(KeyedState state) {
                 .toList();
         messages.forEach(message -> reply.addUids(message.getUid()));
         copies.forEach(copy -> reply.addNewUids(target.addMessage(copy)));
-        reply.setNewUidValidity(target.getUidValidity()).setNewUidBase(target.folder.getUidBase());
+        reply.setNewUidValidity(target.uidValidity.getValue()).setNewUidBase(target.folder.getUidBase());
         if (isCopyBatch) {
             new PendingCopies(target.folder).recordBatch(command.getCopyBatch(), reply.getNewUidsList());
         }
