@@ -11,6 +11,7 @@ import io.stageflow.cluster.raft.proto.AppliedState;
 import io.stageflow.cluster.raft.proto.GroupMembers;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.ReplicaReport;
+import io.stageflow.cluster.raft.recovery.ProbeDecision;
 import io.stageflow.cluster.raft.recovery.RecoveryProbe;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
@@ -28,6 +29,7 @@ class RecoveryProbeTest {
     private final int learnerId = map.getGroupCopyset(GROUP_ID).nodeIds().getFirst();
     private final SimulatedCluster<RecoveryProbe> cluster = new SimulatedCluster<>(1, 4, this::startNode);
     private long voterIndex = 15;
+    private ProbeDecision.Resume outcome;
 
     @Test
     void learnerThatReceivesEntriesDuringItsProbeDoesNotTakeThemForLost() {
@@ -35,23 +37,26 @@ class RecoveryProbeTest {
         assertThat(advanceProbe(11)).isFalse();
         voterIndex = 16;
         assertThat(IntStream.range(0, 10).anyMatch(_ -> advanceProbe(16))).isTrue();
-        assertThat(cluster.getNode(learnerId).isChosenSurvivor()).isFalse();
+        assertThat(outcome.isChosenSurvivor()).isFalse();
     }
 
     @Test
     void learnerResumesTheGroupIfEveryVoterLacksAnAppliedEntry() {
         cluster.startNodes();
         assertThat(IntStream.range(0, 10).anyMatch(_ -> advanceProbe(16))).isTrue();
-        assertThat(cluster.getNode(learnerId).isChosenSurvivor()).isTrue();
+        assertThat(outcome.isChosenSurvivor()).isTrue();
     }
 
     /** Runs one tick of the learner's probe, lets the voters answer, and returns whether the probe had ended. */
     private boolean advanceProbe(long learnerIndex) {
-        CompletableFuture<Boolean> hasEnded = CompletableFuture.supplyAsync(
+        CompletableFuture<RecoveryProbe.State> state = CompletableFuture.supplyAsync(
                 () -> cluster.getNode(learnerId).advance(createReport(learnerIndex)),
                 cluster.getMachine(learnerId).getProcess());
         cluster.getSimulation().advanceTime(Duration.ofMillis(100));
-        return hasEnded.resultNow();
+        if (state.resultNow() instanceof RecoveryProbe.Decided(ProbeDecision.Resume resume)) {
+            outcome = resume;
+        }
+        return outcome != null;
     }
 
     private RecoveryProbe startNode(NodeEnvironment environment) {

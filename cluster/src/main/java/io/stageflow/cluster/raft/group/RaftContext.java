@@ -3,6 +3,7 @@ package io.stageflow.cluster.raft.group;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftMethods;
 import io.stageflow.cluster.raft.proto.FollowerLimits;
@@ -110,8 +111,9 @@ public final class RaftContext {
         return membership.getMap().isLost(otherNodeId);
     }
 
-    public boolean isMajorityGone(List<Integer> voterIds) {
-        return 2 * voterIds.stream().filter(this::isGone).count() >= voterIds.size();
+    /** Whether the voters that remain in {@code map} can win no election. */
+    public static boolean isMajorityGone(ClusterMap map, List<Integer> voterIds) {
+        return 2 * voterIds.stream().filter(map::isLost).count() >= voterIds.size();
     }
 
     /** Queues {@code message}. Small messages of all groups to one node share a frame. */

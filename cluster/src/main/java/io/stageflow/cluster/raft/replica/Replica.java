@@ -20,6 +20,7 @@ import io.stageflow.cluster.raft.proto.StateChecksum;
 import io.stageflow.cluster.raft.proto.TermStart;
 import io.stageflow.cluster.raft.proto.WalRecord;
 import io.stageflow.cluster.raft.recovery.ChecksumComparison;
+import io.stageflow.cluster.raft.recovery.ProbeDecision;
 import io.stageflow.cluster.raft.recovery.RecoveryProbe;
 import io.stageflow.cluster.raft.recovery.StateReceiver;
 import io.stageflow.cluster.raft.wal.GroupLog;
@@ -322,10 +323,12 @@ final class Replica {
             if (++leaderlessTicks % REPROBE_INTERVAL_TICKS == 0 && needsProbe()) {
                 probe = new RecoveryProbe(context, groupId);
             }
-        } else if (probe.advance(createReport())
-                && (probe.getBestPosition().getIndex() > 0 || stateMachine.canCreateGroup())) {
-            completeProbe(probe);
-            probe = null;
+        } else if (probe.advance(createReport()) instanceof RecoveryProbe.Decided(ProbeDecision decision)) {
+            if (!(decision instanceof ProbeDecision.Resume outcome)) {
+                deleteReplica();
+            } else if (outcome.bestPosition().getIndex() > 0 || stateMachine.canCreateGroup()) {
+                resumeReplica(outcome);
+            }
         }
     }
 
@@ -333,41 +336,44 @@ final class Replica {
         return member == null
                 || !restriction.allowsVoteFor(log.getLastPosition())
                 || !context.getCopysetNodeIds(groupId).contains(context.nodeId)
-                || context.isMajorityGone(listLatestVoterIds());
+                || RaftContext.isMajorityGone(context.membership.getMap(), listLatestVoterIds());
     }
 
-    private void completeProbe(RecoveryProbe outcome) {
+    private void deleteReplica() {
+        LOGGER.info("Deleting the replica of groupId={}, which has moved to other nodes", groupId);
+        probe = null;
         stopMember();
-        if (outcome.isRemoved()) {
-            LOGGER.info("Deleting the replica of groupId={}, which has moved to other nodes", groupId);
-            endStateTransfer();
-            isRestarting = true;
-            restriction = VoteRestriction.forbidAll();
-            context.highWaterMarks.removeMark(groupId);
-            context.runInBackground(
-                    state::deleteAll,
-                    () -> {
-                        log.appendDeletion();
-                        isRemoved = true;
-                    },
-                    this::stopAfterStorageFailure);
-            return;
-        }
+        endStateTransfer();
+        isRestarting = true;
+        restriction = VoteRestriction.forbidAll();
+        context.highWaterMarks.removeMark(groupId);
+        context.runInBackground(
+                state::deleteAll,
+                () -> {
+                    log.appendDeletion();
+                    isRemoved = true;
+                },
+                this::stopAfterStorageFailure);
+    }
+
+    private void resumeReplica(ProbeDecision.Resume outcome) {
+        probe = null;
+        stopMember();
         if (incompatibility != null) {
             return;
         }
-        state.setMemberCodes(outcome.listMemberCodes());
-        restriction = new VoteRestriction(outcome.getBestPosition(), restriction.getLossSuspicion());
-        restriction.raiseLossSuspicion(outcome.getLossSuspicion());
-        context.highWaterMarks.raiseMark(groupId, outcome.getBestPosition());
-        context.highWaterMarks.raiseCommittedMark(groupId, outcome.getBestAppliedPosition());
-        log.raiseTerm(outcome.getHighestTerm());
+        state.setMemberCodes(outcome.memberCodes());
+        restriction = new VoteRestriction(outcome.bestPosition(), restriction.getLossSuspicion());
+        restriction.raiseLossSuspicion(outcome.lossSuspicion());
+        context.highWaterMarks.raiseMark(groupId, outcome.bestPosition());
+        context.highWaterMarks.raiseCommittedMark(groupId, outcome.bestAppliedPosition());
+        log.raiseTerm(outcome.highestTerm());
         if (!state.getApplied().hasMembers()) {
             state.replaceApplied(state.getApplied().toBuilder()
-                    .setMembers(outcome.getInitialMembers())
+                    .setMembers(outcome.initialMembers())
                     .build());
             areMembersUnflushed = true;
-            hasRecoveredMembers = outcome.getBestPosition().getIndex() > 0;
+            hasRecoveredMembers = outcome.bestPosition().getIndex() > 0;
         } else if (outcome.isChosenSurvivor() && !context.isGone(context.nodeId)) {
             becomeOnlyVoter();
         }
