@@ -12,6 +12,11 @@ groups:
         for: 10m
         labels: {severity: critical}
         annotations: {summary: "The node refuses mail or awaits other nodes."}
+      - alert: StageflowDataLost
+        expr: stageflow_data_loss_found > 0
+        for: 0m
+        labels: {severity: critical}
+        annotations: {summary: "Accepted data has no copy left."}
       - alert: StageflowDeliveryDelayed
         expr: stageflow_source_oldest_undelivered_seconds > 30
         for: 1m

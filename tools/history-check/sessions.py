@@ -63,9 +63,9 @@ class SessionFactory:
 
     def transfer_mailbox(self, node: int, direction: str, mailbox: str, maildir: str) -> None:
         """Sends the requests of `stageflow mailbox import` or `export`, and blocks until the transfer is complete."""
-        scheme, headers = "http", {}
-        if credentials := self.options.credentials:
-            scheme, headers = "https", {"Authorization": f"Bearer {(credentials / 'admin.token').read_text().strip()}"}
+        scheme = "https" if self.options.credentials else "http"
+        token_file = (self.options.credentials or self.options.cluster.parent) / "admin.token"
+        headers = {"Authorization": f"Bearer {token_file.read_text().strip()}"}
         query = urllib.parse.urlencode({"address": mailbox, "maildir": maildir})
         url = f"{scheme}://{self.nodes[node]['http']}/mailbox/{direction}?{query}"
         request = urllib.request.Request(url, headers=headers, method="POST")

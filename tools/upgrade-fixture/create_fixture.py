@@ -3,7 +3,7 @@
 
 The cluster replaces a node and is killed under load. Its nodes have host names, which the test maps to unused loopback
 addresses. Add the archive of each release to server/src/test/resources/upgrade and to the test's list.
-Release 0.1.0 has neither `cluster create` nor `backup`; its archive was recorded without these two commands.
+Releases before the admin token need this script as of their own commit; 0.1.0 has neither `cluster create` nor `backup`.
 """
 
 import argparse
@@ -51,6 +51,7 @@ class Cluster:
             "node_id": node_id,
             "cluster_id": "upgrade",
             "data_directory": f"data-{node_id}",
+            "security.admin_token_file": "admin.token",
             "hostname": "mx.example.test",
             "directory.type": "file",
             "directory.file": "users.txt",
@@ -73,7 +74,7 @@ class Cluster:
 
     def repeat_command(self, *arguments: str) -> None:
         """Runs the command against node 0 until it succeeds."""
-        command = [self.executable, *arguments, f"--url={self.admin_url}"]
+        command = [self.executable, *arguments, f"--url={self.admin_url}", f"--token-file={self.directory}/admin.token"]
         wait_until(lambda: subprocess.run(command, env=self.environment, check=False).returncode == 0)
 
     def open_imap(self, user: str) -> imaplib.IMAP4:

@@ -107,7 +107,7 @@ function renderHealth({ partition_count: partitionCount, unavailable_partition_c
     "Accepted, not delivered": formatLowerBound("source_undelivered_requests"),
     "Oldest undelivered": formatMaxSeconds("source_oldest_undelivered_seconds"),
     "Oldest deferred work": formatMaxSeconds("deferred_backlog_age_seconds"),
-    "Partitions with two running nodes": `${formatCount(partitionCount - unavailableCount)} of ${formatCount(partitionCount)}`,
+    "Partitions in service": `${formatCount(partitionCount - unavailableCount)} of ${formatCount(partitionCount)}`,
     "Bytes left to repair": formatLowerBound("log_repair_remaining_bytes"),
     "Damaged batches found": formatLowerBound("log_corrupt_batches"),
   }));
@@ -196,6 +196,7 @@ async function pollCluster() {
 getElement("login").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", /** @type {HTMLInputElement} */ (getElement("token")).value.trim());
+  getElement("login").hidden = true;
 };
 getElement("heat-map").onclick = ({ target }) => {
   if (target instanceof HTMLButtonElement) {

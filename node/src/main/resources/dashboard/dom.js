@@ -48,7 +48,7 @@ export async function fetchJson(path, timeoutMillis = 10_000) {
     headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
     signal: AbortSignal.timeout(timeoutMillis),
   }).catch(() => Promise.reject(new Error("this node does not answer")));
-  getElement("login").hidden = response.status !== 401;
+  if (response.status === 401) getElement("login").hidden = false;
   const body = await response.json();
   if (!response.ok) throw new Error(body.error);
   return body;

@@ -25,26 +25,32 @@ export function renderSummary(cluster, nodes) {
   const overloaded = nodes.filter((node) => node.hasLastingFlag("admission_overloaded"));
   const oldestSeconds = Math.max(...nodes.map((node) => node.getValue("source_oldest_undelivered_seconds")));
   const isMinority = 2 * down.length > nodes.length;
+  const hasLoss = nodes.some((node) => node.getValue("data_loss_found") > 0);
+  const hasOutage = cluster.unavailable_partition_count > 0;
+  const unavailableShare = `${formatCount(cluster.unavailable_partition_count)} of ${formatCount(cluster.partition_count)}`;
   const findings = [
+    hasLoss && "Accepted data is lost.",
+    hasOutage && `${unavailableShare} partitions are unavailable.`,
     down.length > 0 && `${formatSubject(down)} ${isMinority ? "down, or unreachable from this node" : "down"}.`,
     slow.length > 0 && `${formatSubject(slow)} slow.`,
     overloaded.length > 0 && `${formatSubject(overloaded)} overloaded.`,
-    down.length === 0 && recovering.length > 0 && `${formatSubject(recovering)} not fully in service.`,
+    recovering.length > 0 && `${formatSubject(recovering)} not fully in service.`,
     oldestSeconds > MAX_DELIVERY_SECONDS && `A delivery has waited ${formatSeconds(oldestSeconds)}.`,
   ].filter(Boolean);
-  const unavailableShare = `${formatCount(cluster.unavailable_partition_count)} of ${formatCount(cluster.partition_count)}`;
   const advice = [
-    cluster.unavailable_partition_count > 0 && `${unavailableShare} partitions are unavailable; their senders are told to retry. ` +
-      "Accepted data is safe only while the disks of those nodes survive. Start them, and do not replace their disks.",
+    hasLoss && "`cluster list-lost` lists it, and `cluster acknowledge-loss` ends this notice.",
+    hasOutage && "Their senders are told to retry.",
+    hasOutage && down.length > 0 &&
+      "Accepted data is safe only while the disks of the absent nodes survive. Start them, and do not replace their disks.",
     isMinority && "If they are running, check the network, and open the dashboard of one of them.",
-    down.length > 0 && cluster.unavailable_partition_count === 0 &&
-      "Nothing accepted is lost, and every partition is in service. Start what is down, and stop no other node without `node check-stop`.",
+    down.length > 0 && !hasOutage &&
+      "Every partition is in service. Start what is down, and stop no other node without `node check-stop`.",
     slow.length > 0 && "Work avoids slow nodes; the table names their delays.",
     overloaded.length > 0 && "Excess requests are told to retry, lowest priority first.",
-    down.length === 0 && recovering.length > 0 && "The table names the reasons.",
+    recovering.length > 0 && "The table names the reasons.",
   ].filter(Boolean);
   renderBanner(
-    down.length > 0 ? "down" : findings.length > 0 ? "slow" : "healthy",
+    down.length > 0 || hasOutage || hasLoss ? "down" : findings.length > 0 ? "slow" : "healthy",
     findings.join(" ") || `All ${formatCount(nodes.length)} nodes are in service.`,
     [advice.join(" ")]);
 }

@@ -298,6 +298,10 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 attempts.withdrawAttempts(), executor.withdrawTakeoverAttempts(), groups.prepareStop());
     }
 
+    public LostItemFinder getLostItemFinder() {
+        return lostItemFinder;
+    }
+
     public FailedItemClient getFailedItemClient() {
         return failedItemClient;
     }

@@ -10,7 +10,9 @@ import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamGaps;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.replicated.ReplicatedLog;
-import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.raft.ReplicaStatus;
+import io.stageflow.cluster.raft.replica.MicroRaftGroups;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
@@ -21,6 +23,7 @@ import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -39,14 +42,14 @@ public final class LostItemFinder {
 
     private final NodeEnvironment environment;
     private final Rpc rpc;
-    private final RaftGroups groups;
+    private final MicroRaftGroups groups;
     private final ReplicatedLog log;
     private final PartitionOutputs partitionOutputs;
 
     public LostItemFinder(
             NodeEnvironment environment,
             Rpc rpc,
-            RaftGroups groups,
+            MicroRaftGroups groups,
             ReplicatedLog log,
             PartitionOutputs partitionOutputs) {
         this.partitionOutputs = partitionOutputs;
@@ -75,6 +78,39 @@ public final class LostItemFinder {
                         }))
                 .thenApply(_ ->
                         response.setNextSequence(request.getStartSequence()).build());
+    }
+
+    /** Returns the partitions whose replica on this node is in service. */
+    public List<PartitionStatus> listPartitions() {
+        List<PartitionStatus> partitions = new ArrayList<>();
+        for (ReplicaStatus replica : groups.listReplicaStatuses()) {
+            boolean isLeader = replica.phase() == ReplicaStatus.Phase.LEADER;
+            int partitionId = replica.groupId();
+            KeyValueReader state = groups.getLocalState(partitionId);
+            if (partitionId != ClusterMap.MAP_GROUP_ID
+                    && state != null
+                    && (isLeader || replica.phase() == ReplicaStatus.Phase.FOLLOWER)) {
+                partitions.add(new PartitionStatus(
+                        partitionId,
+                        isLeader,
+                        KeyedStateMachine.getReplayId(state) != 0,
+                        partitionOutputs.getLastSequence(partitionId),
+                        PartitionLayout.readNumber(state, PartitionLayout.LOSS_GENERATION_KEY)));
+            }
+        }
+        return partitions;
+    }
+
+    /** Reads the body of one output of a local replica. Fails while a holder may still return. Thread-safe. */
+    public CompletableFuture<Boolean> isOutputLost(int partitionId, long sequence) {
+        return CompletableFuture.supplyAsync(
+                        () -> partitionOutputs.readOutputs(partitionId, sequence, sequence + 1),
+                        environment.getEventLoop())
+                .thenComposeAsync(
+                        outputs -> outputs.isEmpty()
+                                ? CompletableFuture.completedFuture(false)
+                                : log.isBodyLost(outputs.getFirst().body()),
+                        environment.getEventLoop());
     }
 
     /** Retries, because slot moves and leader changes follow a loss. */

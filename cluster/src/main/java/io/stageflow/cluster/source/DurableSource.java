@@ -302,6 +302,7 @@ public final class DurableSource {
                             .setInput(UnsafeByteOperations.unsafeWrap(encodedInput))
                             .build());
             CompletableFuture<String> acknowledgment = new CompletableFuture<>();
+            Objects.requireNonNull(commitCountsBySource.get(vertex.name())).increment();
             endUpload()
                     .finishBody(body -> session.commitRequest(
                             new RequestWriter.Commit(distinctKeys, request, body, acknowledgment, onApplied)));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.UserError;
+import io.stageflow.server.tls.BearerToken;
 import io.stageflow.server.tls.NodeCredentials;
 import java.io.IOException;
 import java.net.URI;
@@ -12,6 +13,7 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,19 +43,24 @@ public final class AdminClient implements AutoCloseable {
     private static final byte[] NO_BODY = {};
 
     private final List<URI> urls;
-    private final @Nullable String token;
+    private final @Nullable Path tokenFile;
+    private final String tokenScheme;
     private final HttpClient client;
     private volatile @Nullable URI lastAnsweredUrl;
 
-    /** {@code credentialsDirectory} holds the authority and the token for {@code https} URLs. */
-    public AdminClient(List<URI> urls, @Nullable Path credentialsDirectory) throws IOException {
+    public AdminClient(List<URI> urls, AdminCredentials credentials) throws IOException {
         this.urls = urls;
-        token = credentialsDirectory == null ? null : NodeCredentials.readToken(credentialsDirectory);
+        tokenScheme = credentials.getScheme();
         HttpClient.Builder builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PROBE_TIMEOUT);
-        if (credentialsDirectory != null) {
-            builder.sslContext(NodeCredentials.createClientContext(credentialsDirectory));
-        }
+        tokenFile = switch (credentials) {
+            case AdminCredentials.Directory(Path directory) -> {
+                builder.sslContext(NodeCredentials.createClientContext(directory));
+                yield directory.resolve(BearerToken.ADMIN_FILE_NAME);
+            }
+            case AdminCredentials.TokenFile(Path file) -> file;
+            case AdminCredentials.Anonymous _ -> null;
+        };
         client = builder.build();
     }
 
@@ -165,13 +172,24 @@ public final class AdminClient implements AutoCloseable {
         client.close();
     }
 
+    /** Returns empty while the file is absent, since a node creates it only when it starts. */
+    private Optional<String> readToken() {
+        try {
+            return tokenFile == null ? Optional.empty() : Optional.of(BearerToken.readFile(tokenFile));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException failure) {
+            throw new UserError("cannot read the admin token: " + UserError.describeFailure(failure), failure);
+        }
+    }
+
     private HttpResponse<byte[]> sendHttpRequest(String method, URI url, byte[] body, Duration timeout)
             throws IOException, InterruptedException {
         HttpRequest.Builder request = HttpRequest.newBuilder(url)
                 .timeout(timeout)
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
-        if (token != null && url.getScheme().equals("https")) {
-            request.header("Authorization", "Bearer " + token);
+        if (url.getScheme().equals(tokenScheme)) {
+            readToken().ifPresent(token -> request.header("Authorization", "Bearer " + token));
         }
         HttpResponse<byte[]> response = client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
         if (Collections.disjoint(

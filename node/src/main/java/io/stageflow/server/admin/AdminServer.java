@@ -23,6 +23,7 @@ import java.io.SequenceInputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -77,10 +78,15 @@ public final class AdminServer implements AutoCloseable {
     /** These also accept the token that a reload would read, which is the only one that its client has. */
     private static final Set<String> RELOAD_PATHS = Set.of("/reload", "/reload/self");
 
+    /** These reveal no mail and no address. Over plain HTTP, reading them needs no token. */
+    private static final Set<String> MONITORING_PATHS =
+            Set.of("/metrics", "/status", "/copysets", "/cluster", "/history");
+
     private static final int IDLE_CHECK_INTERVAL_MILLIS = 1000;
 
     private final InetSocketAddress address;
     private final @Nullable Supplier<NodeCredentials> credentials;
+    private final @Nullable Path tokenFile;
     private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
     private final Set<String> uploadRoutes = ConcurrentHashMap.newKeySet();
     private final RequestThreads requestThreads = new RequestThreads();
@@ -89,10 +95,18 @@ public final class AdminServer implements AutoCloseable {
     private @Nullable HttpServer runningServer;
     private volatile @Nullable AdminProxy runningProxy;
 
-    /** With {@code credentials}, the server uses HTTPS and requires the admin token. */
-    public AdminServer(InetSocketAddress address, @Nullable Supplier<NodeCredentials> credentials) {
+    /** Serves HTTPS, with the token of {@code credentials}. */
+    public AdminServer(InetSocketAddress address, Supplier<NodeCredentials> credentials) {
         this.address = address;
         this.credentials = credentials;
+        this.tokenFile = null;
+    }
+
+    /** Serves plain HTTP, with the token that {@code tokenFile} holds at the time of each request. */
+    public AdminServer(InetSocketAddress address, Path tokenFile) {
+        this.address = address;
+        this.credentials = null;
+        this.tokenFile = tokenFile;
     }
 
     public void addRoute(String method, String path, Handler handler) {
@@ -199,21 +213,43 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private @Nullable Response checkAccess(HttpExchange exchange) {
-        if (credentials != null) {
-            String header = getHeader(exchange, "Authorization");
-            if (BearerToken.matchesHeader(credentials.get().getAdminToken(), header)
-                    || (RELOAD_PATHS.contains(exchange.getRequestURI().getPath())
-                            && credentials.get().matchesTokenFile(header))) {
-                return Objects.requireNonNull(runningProxy)
-                        .findClientAddress(exchange.getRemoteAddress())
-                        .map(clientAddress -> clientCheck.findRefusal(exchange, clientAddress))
-                        .orElse(Optional.of("the client's connection to the admin port is closed"))
-                        .map(reason -> Response.createError(403, reason))
-                        .orElse(null);
-            }
-            exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-            return Response.createError(401, "the admin token is missing or wrong");
+        if (credentials == null
+                && MONITORING_PATHS.contains(exchange.getRequestURI().getPath())
+                && exchange.getRequestMethod().matches("GET|HEAD")) {
+            return hasToken(exchange) ? null : checkOrigin(exchange);
         }
+        if (!hasToken(exchange)) {
+            exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+            return Response.createError(
+                    401,
+                    "the admin token is missing or wrong"
+                            + (credentials == null
+                                    ? "; the node has it in the file of %s, by default %s in its data directory"
+                                            .formatted(AdminCredentials.TOKEN_FILE_KEY, BearerToken.ADMIN_FILE_NAME)
+                                    : ""));
+        }
+        if (credentials == null) {
+            return null;
+        }
+        return Objects.requireNonNull(runningProxy)
+                .findClientAddress(exchange.getRemoteAddress())
+                .map(clientAddress -> clientCheck.findRefusal(exchange, clientAddress))
+                .orElse(Optional.of("the client's connection to the admin port is closed"))
+                .map(reason -> Response.createError(403, reason))
+                .orElse(null);
+    }
+
+    private boolean hasToken(HttpExchange exchange) {
+        String header = getHeader(exchange, "Authorization");
+        if (credentials == null) {
+            return !header.isEmpty() && BearerToken.matchesFile(Objects.requireNonNull(tokenFile), header);
+        }
+        return BearerToken.matchesHeader(credentials.get().getAdminToken(), header)
+                || (RELOAD_PATHS.contains(exchange.getRequestURI().getPath())
+                        && credentials.get().matchesTokenFile(header));
+    }
+
+    private @Nullable Response checkOrigin(HttpExchange exchange) {
         // Without a token, a web page in the operator's browser must not reach the API, directly or by DNS rebinding.
         boolean hasForeignHost = address.getAddress().isLoopbackAddress()
                 && !getHeader(exchange, "Host").matches("(?i)(localhost|[\\d.]*|\\[.*])(:\\d+)?");

@@ -3,6 +3,7 @@ package io.stageflow.server.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -32,8 +33,23 @@ public final class PrivateFiles {
 
     /** Replaces {@code file} atomically. */
     public static void writeBytes(Path file, byte[] content) throws IOException {
+        Files.move(writeTemporaryFile(file, content), file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Creates {@code file} atomically. Of several concurrent processes, the first one sets the content. */
+    public static void createIfAbsent(Path file, String content) throws IOException {
+        Path temporaryFile = writeTemporaryFile(file, content.getBytes(UTF_8));
+        try {
+            Files.createLink(file, temporaryFile);
+        } catch (FileAlreadyExistsException _) {
+            // The existing content stays.
+        } finally {
+            Files.delete(temporaryFile);
+        }
+    }
+
+    private static Path writeTemporaryFile(Path file, byte[] content) throws IOException {
         Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".stageflow", ".tmp");
-        Files.write(temporaryFile, content, StandardOpenOption.SYNC);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        return Files.write(temporaryFile, content, StandardOpenOption.SYNC);
     }
 }

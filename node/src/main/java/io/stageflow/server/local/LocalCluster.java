@@ -2,6 +2,7 @@ package io.stageflow.server.local;
 
 import io.stageflow.cluster.membership.Placement;
 import io.stageflow.server.admin.AdminClient;
+import io.stageflow.server.admin.AdminCredentials;
 import io.stageflow.server.admin.NodeStatus;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.PrivateFiles;
@@ -9,7 +10,7 @@ import io.stageflow.server.config.UserError;
 import io.stageflow.server.node.ApplicationLoader;
 import io.stageflow.server.node.ClusterSize;
 import io.stageflow.server.node.NodeProcess;
-import io.stageflow.server.node.NodeSettings;
+import io.stageflow.server.tls.BearerToken;
 import io.stageflow.server.tls.Certificates;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -154,16 +155,20 @@ public final class LocalCluster {
     }
 
     public AdminClient createClient(List<ClusterFile.Node> nodes) throws IOException {
-        return new AdminClient(nodes.stream().map(this::getAdminUrl).toList(), findCredentialsDirectory());
+        return new AdminClient(nodes.stream().map(this::getAdminUrl).toList(), readCredentials());
     }
 
     public URI getAdminUrl(ClusterFile.Node node) {
-        return URI.create((findCredentialsDirectory() == null ? "http://" : "https://") + node.http());
+        return URI.create(readCredentials().getScheme() + "://" + node.http());
     }
 
-    private @Nullable Path findCredentialsDirectory() {
-        String path = readLayout().settings().get(NodeSettings.CREDENTIALS_KEY);
-        return path == null ? null : directory.resolve(path);
+    private AdminCredentials readCredentials() {
+        Map<String, String> settings = readLayout().settings();
+        String path = settings.get(AdminCredentials.DIRECTORY_KEY);
+        return path != null
+                ? new AdminCredentials.Directory(directory.resolve(path))
+                : new AdminCredentials.TokenFile(directory.resolve(
+                        settings.getOrDefault(AdminCredentials.TOKEN_FILE_KEY, BearerToken.ADMIN_FILE_NAME)));
     }
 
     private Path getLayoutPath() {

@@ -1,6 +1,8 @@
 package io.stageflow.server.local;
 
+import io.stageflow.server.admin.AdminCredentials;
 import io.stageflow.server.node.ApplicationLoader;
+import io.stageflow.server.tls.BearerToken;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.net.InetAddress;
@@ -67,7 +69,9 @@ public record LocalLayout(
         properties.put("node_id", String.valueOf(nodeId));
         properties.put("cluster_id", clusterId);
         properties.put("data_directory", "node-" + nodeId);
-
+        if (!settings.containsKey(AdminCredentials.DIRECTORY_KEY)) {
+            properties.put(AdminCredentials.TOKEN_FILE_KEY, BearerToken.ADMIN_FILE_NAME);
+        }
         properties.put("http.listen", getAddress(nodeId, HTTP));
         properties.put("transport.listen", getAddress(nodeId, TRANSPORT));
         if (settings.containsKey(ApplicationLoader.JAR_KEY)) {

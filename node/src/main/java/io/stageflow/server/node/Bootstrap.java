@@ -10,6 +10,7 @@ import io.stageflow.cluster.membership.proto.MapRecord;
 import io.stageflow.cluster.transport.NettyTransport;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.server.admin.AdminClient;
+import io.stageflow.server.admin.AdminCredentials;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
@@ -33,15 +34,14 @@ import org.jspecify.annotations.Nullable;
 public final class Bootstrap {
     private final NodeInfo ownNode;
     private final List<URI> seeds;
-    private final @Nullable Path credentialsDirectory;
+    private final AdminCredentials credentials;
     private final @Nullable ClusterMap foundingMap;
 
-    Bootstrap(Settings settings, int nodeId) {
+    Bootstrap(Settings settings, int nodeId, AdminCredentials credentials) {
         String ownKey = "nodes." + nodeId;
         ownNode = settings.require(ownKey, value -> parseNode(nodeId, value));
         seeds = settings.getList("seeds", AdminClient::parseUrl);
-        credentialsDirectory = settings.find(NodeSettings.CREDENTIALS_KEY, settings::resolvePath)
-                .orElse(null);
+        this.credentials = credentials;
         foundingMap = seeds.isEmpty() ? settings.require(ownKey, _ -> createFoundingMap(settings)) : null;
     }
 
@@ -57,11 +57,11 @@ public final class Bootstrap {
         // A seed that answers may itself be waiting for the map, so each attempt starts with a random one.
         List<URI> shuffledSeeds = new ArrayList<>(seeds);
         Collections.shuffle(shuffledSeeds);
-        try (AdminClient client = new AdminClient(shuffledSeeds, credentialsDirectory)) {
+        try (AdminClient client = new AdminClient(shuffledSeeds, credentials)) {
             Map<String, String> parameters =
                     new HashMap<>(Map.of("cluster_id", clusterId, "node", Json.MAPPER.writeValueAsString(node)));
-            if (credentialsDirectory != null) {
-                parameters.put("certificate", NodeCredentials.encodeCertificate(credentialsDirectory));
+            if (credentials instanceof AdminCredentials.Directory(Path directory)) {
+                parameters.put("certificate", NodeCredentials.encodeCertificate(directory));
             }
             return MapCodec.decodeMap(
                     MapRecord.parseFrom(client.sendRequest("POST", ControlRoutes.JOIN_PATH, parameters, byte[].class)));

@@ -31,8 +31,8 @@ final class BootstrapRunner {
 
     /** Blocks until the node has a map, however long that takes. */
     ClusterMap obtainMap() throws IOException, InterruptedException {
-        CompletableFuture<ClusterMap> map = environment.callOnEventLoop(bootstrap::obtainMap);
-        try (AdminServer server = new AdminServer(settings.httpAddress(), settings.credentials())) {
+        try (AdminServer server = settings.createAdminServer()) {
+            CompletableFuture<ClusterMap> map = environment.callOnEventLoop(bootstrap::obtainMap);
             if (!map.isDone()) {
                 environment.listenForPeers();
                 addRoutes(server);
@@ -71,6 +71,7 @@ final class BootstrapRunner {
                                 ProcessHandle.current().pid(),
                                 false,
                                 List.of(describeWait()),
+                                List.of(),
                                 List.of(),
                                 ProcessMetrics.getCpuSeconds(),
                                 Map.of())));

@@ -5,9 +5,14 @@ import io.stageflow.core.graph.Graph;
 import java.util.List;
 import java.util.Map;
 
-/** The response of {@code GET /cluster}. A partition is unavailable if fewer than two members are running. */
+/**
+ * The response of {@code GET /cluster}. A partition is unavailable unless two members run and one reports it in
+ * service.
+ */
 public record ClusterStatus(
         long mapEpoch, int partitionCount, int unavailablePartitionCount, List<Stage> stages, List<Node> nodes) {
+    public static final String LOSS_METRIC = "data_loss_found";
+
     /**
      * A vertex of the graph; {@code kind} is source, stateless, keyed or deferred. Its {@code predecessors} are earlier
      * in the list.

@@ -24,11 +24,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The routes of the admin API that change the cluster's membership or reload files. */
 public final class ControlRoutes {
     static final String JOIN_PATH = "/nodes/join";
 
+    private static final String TOKEN_OPERATION = "get-token-digest";
     private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
@@ -36,12 +38,16 @@ public final class ControlRoutes {
     private final ClusterNode<?> clusterNode;
     private final ClusterAdministration administration;
     private final NodeSettings nodeSettings;
+    private final @Nullable RemovedHostCheck removedHostCheck;
 
     ControlRoutes(ClusterNode<?> clusterNode, Application.Services<?> services, NodeSettings nodeSettings) {
         this.services = services;
         this.clusterNode = clusterNode;
         this.administration = clusterNode.getAdministration();
         this.nodeSettings = nodeSettings;
+        Supplier<NodeCredentials> credentials = nodeSettings.credentials();
+        removedHostCheck =
+                credentials == null ? null : new RemovedHostCheck(clusterNode.getMembership()::getMap, credentials);
     }
 
     /** Returns the parameter {@code id}, which must name a node of the cluster. */
@@ -50,19 +56,26 @@ public final class ControlRoutes {
     }
 
     private static NodeInfo getNodeParameter(HttpExchange exchange, NodeOperations operations) {
-        return operations.getNode(
-                AdminServer.getParameter(exchange, "id", Settings.createIntegerParser(0, NodeSettings.MAX_NODE_ID)));
+        return operations.getNode(getIdParameter(exchange));
+    }
+
+    private static int getIdParameter(HttpExchange exchange) {
+        return AdminServer.getParameter(exchange, "id", Settings.createIntegerParser(0, NodeSettings.MAX_NODE_ID));
     }
 
     void addRoutes(Settings settings) {
         AdminServer server = services.adminServer();
         Supplier<NodeCredentials> credentials = nodeSettings.credentials();
         if (credentials != null) {
-            server.setClientCheck(new RemovedHostCheck(clusterNode.getMembership()::getMap, credentials));
+            services.operations()
+                    .addOperation(TOKEN_OPERATION, _ -> credentials.get().computeTokenDigest());
+        }
+        if (removedHostCheck != null) {
+            server.setClientCheck(removedHostCheck);
         }
         addMapRoute("drain", node -> administration.drainNode(node.nodeId()));
         addMapRoute("undrain", node -> administration.undrainNode(node.nodeId()));
-        addMapRoute("remove", this::removeNode);
+        server.addRoute("POST", "/nodes/remove", this::removeNode);
         addMapRoute("declare-lost", node -> administration.declareLost(node.nodeId()));
         server.addRoute("POST", "/nodes/update", this::updateNode);
         server.addRoute("POST", "/declare-restore", _ -> declareRestore());
@@ -73,7 +86,7 @@ public final class ControlRoutes {
         server.addRoute("POST", JOIN_PATH, this::joinNode);
         server.addRoute("GET", "/nodes/check-stop", exchange -> {
             int nodeId = getNodeParameter(exchange, services.operations()).nodeId();
-            boolean keepsDisk = ("&" + exchange.getRequestURI().getRawQuery() + "&").contains("&keep_disk=true&");
+            boolean keepsDisk = isFlagSet(exchange, "keep_disk");
             return AdminServer.Response.createJson(
                     200, (keepsDisk ? clusterNode.checkRestart(nodeId) : clusterNode.checkStop(nodeId)).join());
         });
@@ -109,7 +122,39 @@ public final class ControlRoutes {
                         200, services.operations().runOnAllNodes("reload", "", String[].class, RELOAD_TIMEOUT)));
     }
 
-    private CompletableFuture<ClusterMap> removeNode(NodeInfo node) {
+    private static boolean isFlagSet(HttpExchange exchange, String name) {
+        return ("&" + exchange.getRequestURI().getRawQuery() + "&").contains("&" + name + "=true&");
+    }
+
+    /** A repetition for a removed node only checks the token again. */
+    private AdminServer.Response removeNode(HttpExchange exchange) {
+        int nodeId = getIdParameter(exchange);
+        ClusterMap map = clusterNode.getMembership().getMap();
+        if (!map.removedAddresses().containsKey(nodeId)) {
+            map = submitRemoval(services.operations().getNode(nodeId)).join();
+        }
+        Long heldDigest = removedHostCheck == null
+                ? null
+                : removedHostCheck.findHeldTokenDigest(map, nodeId).orElse(null);
+        if (heldDigest != null && !isFlagSet(exchange, "keep_token")) {
+            List<Integer> acceptingNodeIds =
+                    services.operations().runOnAllNodes(TOKEN_OPERATION, "", Long.class, PROBE_TIMEOUT).stream()
+                            .filter(result -> heldDigest.equals(result.value()))
+                            .map(NodeOperations.Result::nodeId)
+                            .toList();
+            if (!acceptingNodeIds.isEmpty()) {
+                return AdminServer.Response.createError(
+                        409,
+                        ("nodeId=%d is removed, but its host holds an admin token that nodeIds=%s still accept."
+                                        + " Replace admin.token on all nodes, run `node reload` and repeat this command."
+                                        + " If the host's copy is destroyed, pass --keep-token (keep_token=true).")
+                                .formatted(nodeId, acceptingNodeIds));
+            }
+        }
+        return createEpochResponse(map);
+    }
+
+    private CompletableFuture<ClusterMap> submitRemoval(NodeInfo node) {
         if (node.nodeId() == nodeSettings.nodeId()) {
             throw new UserError(
                     "nodeId=" + node.nodeId()
@@ -150,8 +195,11 @@ public final class ControlRoutes {
     }
 
     private static AdminServer.Response awaitEpoch(CompletableFuture<ClusterMap> change) {
-        return AdminServer.Response.createJson(
-                200, Map.of("map_epoch", change.join().epoch()));
+        return createEpochResponse(change.join());
+    }
+
+    private static AdminServer.Response createEpochResponse(ClusterMap map) {
+        return AdminServer.Response.createJson(200, Map.of("map_epoch", map.epoch()));
     }
 
     private AdminServer.Response declareRestore() {

@@ -5,6 +5,7 @@ import io.stageflow.cluster.delivery.UndeliveredRequest;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.cluster.partition.PartitionStatus;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.admin.Dashboard;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -124,6 +126,10 @@ public final class MonitoringRoutes {
                 isReady,
                 problems,
                 environment.callOnEventLoop(this::listLivePartnerIds),
+                environment.callOnEventLoop(node.getLostItemFinder()::listPartitions).stream()
+                        .filter(partition -> !partition.isReplaying())
+                        .map(PartitionStatus::partitionId)
+                        .toList(),
                 ProcessMetrics.getCpuSeconds(),
                 values);
     }
@@ -172,13 +178,27 @@ public final class MonitoringRoutes {
                 map.epoch(),
                 map.getPartitionCount(),
                 (int) IntStream.range(0, map.getPartitionCount())
-                        .filter(partitionId -> map.getGroupCopyset(partitionId).nodeIds().stream()
-                                        .filter(runningNodeIds::contains)
-                                        .count()
-                                < 2)
+                        .filter(partitionId -> !isAvailable(map, partitionId, runningNodeIds, results))
                         .count(),
                 stages,
                 nodes);
+    }
+
+    private static boolean isAvailable(
+            ClusterMap map,
+            int partitionId,
+            Set<Integer> runningNodeIds,
+            Map<Integer, NodeOperations.Result<NodeStatus>> results) {
+        List<Integer> runningMemberIds = map.getGroupCopyset(partitionId).nodeIds().stream()
+                .filter(runningNodeIds::contains)
+                .toList();
+        return runningMemberIds.size() >= 2
+                && runningMemberIds.stream()
+                        .flatMap(nodeId -> Stream.ofNullable(
+                                Objects.requireNonNull(results.get(nodeId)).value()))
+                        .anyMatch(status -> status.servedPartitionIds() == null
+                                ? status.ready()
+                                : status.servedPartitionIds().contains(partitionId));
     }
 
     private QueueListing collectQueue() {

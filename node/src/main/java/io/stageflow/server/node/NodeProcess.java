@@ -10,10 +10,10 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.graph.Graph;
-import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.admin.AgentCheckServer;
 import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.Settings;
+import io.stageflow.server.config.StateFile;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -91,13 +91,18 @@ public final class NodeProcess {
                 startedNode,
                 createFrontEndLoops(environment),
                 environment.getMetrics(),
-                new AdminServer(nodeSettings.httpAddress(), nodeSettings.credentials()),
+                nodeSettings.createAdminServer(),
                 operations,
                 new RequestLookup(startedNode, operations),
                 startedNode.getKeyedClient());
         environment.listenForPeers();
         new MonitoringRoutes(environment, startedNode, services, graph).addRoutes();
         new ControlRoutes(startedNode, services, nodeSettings).addRoutes(settings);
+        new LossMonitor(
+                        environment,
+                        startedNode.getLostItemFinder(),
+                        new StateFile(nodeSettings.dataDirectory().resolve("losses")))
+                .start(services.adminServer(), operations);
         new FailedItemRoutes(startedNode, services.adminServer()).addRoutes();
         try {
             application.startFrontEnds(services);

@@ -6,12 +6,18 @@ import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.topology.ClusterAdministration;
+import io.stageflow.server.admin.AdminCredentials;
+import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.Settings;
+import io.stageflow.server.config.UserError;
+import io.stageflow.server.tls.BearerToken;
 import io.stageflow.server.tls.NodeCredentials;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +32,14 @@ public record NodeSettings(
         InetSocketAddress httpAddress,
         @Nullable InetSocketAddress agentCheckAddress,
         @Nullable Supplier<NodeCredentials> credentials,
+        AdminCredentials adminCredentials,
         long memoryBudgetBytes,
         Compression bodyCompression,
         Duration replacementDelay,
         Duration erasurePeriod,
         int minRelayNodeCount,
         Set<Mechanism> disabledMechanisms) {
-    public static final String CREDENTIALS_KEY = "security.credentials_directory";
+    public static final String CREDENTIALS_KEY = AdminCredentials.DIRECTORY_KEY;
     public static final String HTTP_ADDRESS_KEY = "http.listen";
     static final int MAX_NODE_ID = 1_000_000;
 
@@ -61,17 +68,19 @@ public record NodeSettings(
                         CREDENTIALS_KEY, value -> new NodeCredentials(settings.resolvePath(value)))
                 .orElse(null);
         var protectedAddressParser = createProtectedAddressParser(settings, credentials != null);
+        AdminCredentials adminCredentials = AdminCredentials.readSettings(settings);
         return new NodeSettings(
                 nodeId,
                 settings.requireString("cluster_id"),
                 settings.require(
                         "data_directory", value -> PrivateFiles.restrictDirectory(settings.resolvePath(value))),
-                new Bootstrap(settings, nodeId),
+                new Bootstrap(settings, nodeId, adminCredentials),
                 settings.require("transport.listen", protectedAddressParser),
                 settings.require(HTTP_ADDRESS_KEY, protectedAddressParser),
                 settings.find("agent_check.listen", Settings::resolveListenAddress)
                         .orElse(null),
                 credentials,
+                adminCredentials,
                 budgetMib << 20,
                 settings.find("body_compression", Settings.createEnumParser(Compression.class))
                         .orElse(Compression.DEFAULT),
@@ -82,6 +91,18 @@ public record NodeSettings(
                 settings.find("relay_min_node_count", Settings.createIntegerParser(0, MAX_NODE_ID))
                         .orElse(DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT),
                 Set.copyOf(settings.getList("disabled_mechanisms", Settings.createEnumParser(Mechanism.class))));
+    }
+
+    /** Also creates the token of a node without credentials. */
+    AdminServer createAdminServer() {
+        if (!(adminCredentials instanceof AdminCredentials.TokenFile(Path file))) {
+            return new AdminServer(httpAddress, Objects.requireNonNull(credentials));
+        }
+        try {
+            return new AdminServer(httpAddress, BearerToken.prepareFile(file));
+        } catch (IOException failure) {
+            throw new UserError(AdminCredentials.TOKEN_FILE_KEY + ": " + UserError.describeFailure(failure));
+        }
     }
 
     /** Returns the part of the memory budget that front ends may use for their responses. */

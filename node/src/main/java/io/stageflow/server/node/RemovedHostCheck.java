@@ -3,6 +3,7 @@ package io.stageflow.server.node;
 import com.sun.net.httpserver.HttpExchange;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.cluster.membership.Revocation;
 import io.stageflow.cluster.transport.NettyTransport;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.tls.Certificates;
@@ -76,6 +77,15 @@ final class RemovedHostCheck implements AdminServer.ClientCheck {
                         .map(name -> String.valueOf(name.get(1)))
                         .toList();
         return !hostMatcher.listMatches(removal.host(), certifiedHosts).isEmpty();
+    }
+
+    /** Returns the digest of the token that a removed node's host keeps, or empty if that host has another node. */
+    Optional<Long> findHeldTokenDigest(ClusterMap map, int removedNodeId) {
+        return Optional.ofNullable(map.revocations().get(removedNodeId))
+                .filter(_ -> !hasNode(
+                        map,
+                        parseHost(Objects.requireNonNull(map.removedAddresses().get(removedNodeId)))))
+                .map(Revocation::tokenDigest);
     }
 
     /** Returns the removals of {@code host} since the last change of the token, unless the host has a node. */

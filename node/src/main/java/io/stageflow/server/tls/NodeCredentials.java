@@ -34,7 +34,7 @@ public final class NodeCredentials {
     private static final String AUTHORITY_KEY_FILE = "ca.key";
     private static final String CERTIFICATE_FILE = "node.pem";
     private static final String KEY_FILE = "node.key";
-    private static final String TOKEN_FILE = "admin.token";
+    private static final String TOKEN_FILE = BearerToken.ADMIN_FILE_NAME;
 
     private final Path directory;
     private final X509Certificate[] authorities;
@@ -138,11 +138,7 @@ public final class NodeCredentials {
 
     /** Whether the {@code Authorization} header has the token that the directory holds now. */
     public boolean matchesTokenFile(String header) {
-        try {
-            return BearerToken.matchesHeader(readToken(directory), header);
-        } catch (IOException _) {
-            return false;
-        }
+        return BearerToken.matchesFile(directory.resolve(TOKEN_FILE), header);
     }
 
     public TransportConfig.Tls getTransportTls() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.node.ClusterStatus;
+import io.stageflow.server.tls.BearerToken;
 import io.stageflow.server.tls.NodeCredentials;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,8 +34,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AdminServerTest {
-    private final AdminServer server =
-            new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
+    private final Path tokenFile;
+    private final AdminServer server;
+
+    AdminServerTest(@TempDir Path tokenDirectory) throws IOException {
+        tokenFile = BearerToken.prepareFile(tokenDirectory.resolve("admin.token"));
+        server = new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tokenFile);
+    }
 
     @AfterEach
     void stopServer() {
@@ -41,7 +48,7 @@ class AdminServerTest {
     }
 
     @Test
-    void refusesRequestsOfOtherWebSitesOnLoopback() throws IOException {
+    void decodesParameters() throws IOException {
         server.addRoute(
                 "POST",
                 "/echo",
@@ -51,14 +58,53 @@ class AdminServerTest {
         assertThat(sendRequest(port, "/echo?text=josé", "Host: localhost")).contains(" 200 ", "\"josé\"");
         assertThat(sendRequest(port, "/echo?text=jos%E9", "Host: localhost")).contains(" 400 ", "UTF-8");
         assertThat(sendRequest(port, "/echo", "Host: localhost")).contains(" 400 ", "the parameter text is required");
-        assertThat(sendRequest(port, "/echo?text=a", "Host: site.example")).contains(" 403 ");
-        assertThat(sendRequest(port, "/echo?text=a", "Host: localhost\r\nOrigin: https://site.example"))
+    }
+
+    @Test
+    void refusesRequestsOfOtherWebSitesOnLoopback() throws IOException {
+        server.setDefaultRoute(_ -> AdminServer.Response.createJson(200, 7));
+        int port = server.start();
+        assertThat(sendAnonymousRequest(port, "GET /status", "Host: site.example"))
+                .contains(" 403 ");
+        assertThat(sendAnonymousRequest(port, "GET /status", "Host: localhost\r\nOrigin: https://site.example"))
                 .contains(" 403 ");
     }
 
     @Test
+    void servesOnlyMonitoringWithoutATokenOverPlainHttp() throws IOException {
+        server.setDefaultRoute(_ -> AdminServer.Response.createJson(200, 7));
+        int port = server.start();
+        for (String request : List.of("GET /metrics", "GET /status", "HEAD /status", "GET /copysets", "GET /cluster")) {
+            assertThat(sendAnonymousRequest(port, request, "Host: localhost"))
+                    .as(request)
+                    .contains(" 200 ");
+        }
+        for (String request : List.of("POST /status", "GET /trace", "GET /status/../trace", "POST /backup")) {
+            assertThat(sendAnonymousRequest(port, request, "Host: localhost"))
+                    .as(request)
+                    .contains(" 401 ");
+            assertThat(sendAnonymousRequest(port, request, "Authorization: Bearer " + UUID.randomUUID()))
+                    .as(request)
+                    .contains(" 401 ");
+        }
+        Files.writeString(tokenFile, "");
+        assertThat(sendAnonymousRequest(port, "POST /backup", "Authorization: Bearer "))
+                .contains(" 401 ");
+    }
+
+    @Test
+    void createsAPrivateTokenAndRefusesAPublicOne() throws IOException {
+        String token = Files.readString(tokenFile);
+        assertThat(Files.getPosixFilePermissions(tokenFile)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(BearerToken.prepareFile(tokenFile)).hasContent(token);
+
+        Files.setPosixFilePermissions(tokenFile, PosixFilePermissions.fromString("rw-r--r--"));
+        assertThatThrownBy(() -> BearerToken.prepareFile(tokenFile)).hasMessageContaining("all users can read");
+    }
+
+    @Test
     void repeatsNoRetryOfFailedItemsAfterALostResponse() throws Exception {
-        try (var otherServer = new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)) {
+        try (var otherServer = new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tokenFile)) {
             server.setDefaultRoute(exchange -> {
                 if (exchange.getRequestMethod().equals("POST")) {
                     exchange.close();
@@ -69,7 +115,7 @@ class AdminServerTest {
             List<URI> urls = List.of(
                     URI.create("http://127.0.0.1:" + server.start()),
                     URI.create("http://127.0.0.1:" + otherServer.start()));
-            try (AdminClient client = new AdminClient(urls, null)) {
+            try (AdminClient client = new AdminClient(urls, new AdminCredentials.TokenFile(tokenFile))) {
                 assertThatThrownBy(() ->
                                 client.sendRequest("POST", "/failed-items/retry", Map.of("id", "all"), Integer.class))
                         .hasMessageContaining("the outcome is unknown");
@@ -104,7 +150,7 @@ class AdminServerTest {
                             .send(HttpRequest.newBuilder(url).build(), BodyHandlers.discarding())
                             .statusCode())
                     .isEqualTo(401);
-            try (AdminClient client = new AdminClient(List.of(url), directory)) {
+            try (AdminClient client = new AdminClient(List.of(url), new AdminCredentials.Directory(directory))) {
                 assertThat(client.sendRequest("GET", "/number", Map.of(), Integer.class))
                         .isEqualTo(7);
             }
@@ -120,7 +166,8 @@ class AdminServerTest {
         try (var secureServer =
                         new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), () -> credentials);
                 var client = new AdminClient(
-                        List.of(URI.create("https://127.0.0.1:" + secureServer.start())), hostDirectory)) {
+                        List.of(URI.create("https://127.0.0.1:" + secureServer.start())),
+                        new AdminCredentials.Directory(hostDirectory))) {
             secureServer.setDefaultRoute(_ -> AdminServer.Response.createJson(200, 7));
             for (String path : List.of("/reload", "/reload/self")) {
                 assertThat(client.sendRequest("POST", path, Map.of(), Integer.class))
@@ -201,6 +248,8 @@ class AdminServerTest {
                                 : Map.of(
                                         "node_uptime_seconds",
                                         1.0,
+                                        ClusterStatus.LOSS_METRIC,
+                                        nodeId == 5 ? 1.0 : 0.0,
                                         "raft_node_slow",
                                         nodeId == 700 ? 1.0 : 0.0,
                                         "event_loop_delay_seconds",
@@ -252,16 +301,22 @@ class AdminServerTest {
                         "Nodes 700 and 800 are slow",
                         "Node 700 in rack is slow: CPU wait 200 ms",
                         "Node 9 is down",
-                        "Nothing accepted is lost",
+                        "Every partition is in service",
+                        "Accepted data is lost.",
                         "<td>down: &lt;b&gt;no answer</td>",
                         "<h3>score ",
                         "<path id=\"edges\" d=\"M");
     }
 
-    private static String sendRequest(int port, String target, String headers) throws IOException {
+    private String sendRequest(int port, String target, String headers) throws IOException {
+        return sendAnonymousRequest(
+                port, "POST " + target, headers + "\r\nAuthorization: Bearer " + BearerToken.readFile(tokenFile));
+    }
+
+    private static String sendAnonymousRequest(int port, String target, String headers) throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
             socket.getOutputStream()
-                    .write("POST %s HTTP/1.1\r\n%s\r\nConnection: close\r\n\r\n"
+                    .write("%s HTTP/1.1\r\n%s\r\nConnection: close\r\n\r\n"
                             .formatted(target, headers)
                             .getBytes(UTF_8));
             return new String(socket.getInputStream().readAllBytes(), UTF_8);

@@ -7,15 +7,18 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.stageflow.server.http.HttpFrontEnd;
+import io.stageflow.server.tls.BearerToken;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Connections that send nothing do not make the health check fail. */
 class IdleConnectionTest {
@@ -25,8 +28,10 @@ class IdleConnectionTest {
     private static final int ROUND_COUNT = 5;
 
     @Test
-    void answersAHealthCheckBehindIdleConnections() throws IOException {
-        try (AdminServer server = new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)) {
+    void answersAHealthCheckBehindIdleConnections(@TempDir Path directory) throws IOException {
+        Path tokenFile = BearerToken.prepareFile(directory.resolve("admin.token"));
+        try (AdminServer server =
+                new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tokenFile)) {
             server.addPublicRoute("/ready", _ -> AdminServer.Response.createJson(200, true));
             int port = server.start();
             assertThat(requestReadiness(port)).contains(" 200 ");
@@ -39,8 +44,10 @@ class IdleConnectionTest {
     }
 
     @Test
-    void completesAnAuthorizedRequestBehindIdleConnections() throws IOException {
-        try (AdminServer server = new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)) {
+    void completesAnAuthorizedRequestBehindIdleConnections(@TempDir Path directory) throws IOException {
+        Path tokenFile = BearerToken.prepareFile(directory.resolve("admin.token"));
+        try (AdminServer server =
+                new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tokenFile)) {
             int port = server.start();
             server.addPublicRoute("/ready", _ -> AdminServer.Response.createJson(200, true));
             server.addRoute(
@@ -48,7 +55,10 @@ class IdleConnectionTest {
                     "/slow",
                     _ -> AdminServer.Response.createJson(202, requestReadinessBehindIdleConnections(port)));
             try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-                socket.getOutputStream().write("GET /slow HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+                socket.getOutputStream()
+                        .write("GET /slow HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n"
+                                .formatted(BearerToken.readFile(tokenFile))
+                                .getBytes(UTF_8));
                 socket.shutdownOutput();
                 assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
                         .contains(" 202 ", " 200 ");

@@ -2,12 +2,14 @@ package io.stageflow.server.cli;
 
 import io.netty.util.NetUtil;
 import io.stageflow.server.admin.AdminClient;
+import io.stageflow.server.admin.AdminCredentials;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
 import io.stageflow.server.local.ClusterFile;
 import io.stageflow.server.local.LocalCluster;
 import io.stageflow.server.node.NodeSettings;
+import io.stageflow.server.tls.BearerToken;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -40,8 +42,11 @@ final class AdminOptions {
     @Option(
             names = "--credentials",
             paramLabel = "DIR",
-            description = "A directory with ca.pem and admin.token, for --url.")
+            description = "A directory with ca.pem and admin.token, for an https --url.")
     private @Nullable Path credentialsDirectory;
+
+    @Option(names = "--token-file", paramLabel = "FILE", description = "The node's admin token, for an http --url.")
+    private @Nullable Path tokenFile;
 
     @Option(names = "--json", description = "Print JSON.")
     private boolean printsJson;
@@ -62,7 +67,7 @@ final class AdminOptions {
             return createNodeClient(Settings.readFile(target.configurationFile));
         }
         try {
-            return new AdminClient(List.of(AdminClient.parseUrl(target.url)), credentialsDirectory);
+            return new AdminClient(List.of(AdminClient.parseUrl(target.url)), readUrlCredentials());
         } catch (IllegalArgumentException failure) {
             throw new UserError("--url %s: %s".formatted(target.url, failure.getMessage()), failure);
         }
@@ -83,11 +88,20 @@ final class AdminOptions {
         }
     }
 
+    private AdminCredentials readUrlCredentials() throws IOException {
+        if (tokenFile != null && !target.url.startsWith("https:")) {
+            BearerToken.readFile(tokenFile);
+            return new AdminCredentials.TokenFile(tokenFile);
+        }
+        return credentialsDirectory == null
+                ? new AdminCredentials.Anonymous()
+                : new AdminCredentials.Directory(credentialsDirectory);
+    }
+
     private static AdminClient createNodeClient(Settings settings) throws IOException {
-        Path credentials = settings.find(NodeSettings.CREDENTIALS_KEY, settings::resolvePath)
-                .orElse(null);
+        AdminCredentials credentials = AdminCredentials.readSettings(settings);
         InetSocketAddress address = settings.require(NodeSettings.HTTP_ADDRESS_KEY, Settings::resolveAddress);
-        String scheme = credentials == null ? "http://" : "https://";
+        String scheme = credentials.getScheme() + "://";
         String host = address.getAddress().isAnyLocalAddress() ? "127.0.0.1" : address.getHostString();
         return new AdminClient(
                 List.of(URI.create(scheme + NetUtil.toSocketAddressString(host, address.getPort()))), credentials);

@@ -2,6 +2,7 @@ package io.stageflow.server.cli;
 
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.server.admin.AdminClient;
+import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.local.ClusterFile;
 import io.stageflow.server.local.LocalCluster;
 import io.stageflow.server.node.ApplicationLoader;
@@ -18,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -159,6 +161,22 @@ final class ClusterCommand {
         return items.isEmpty() && ranges.isEmpty() ? 0 : 1;
     }
 
+    @Command(name = "acknowledge-loss", description = "End the notice and the alert for the data that is lost so far.")
+    int acknowledgeLoss(@Mixin AdminOptions admin) throws IOException, InterruptedException {
+        List<Integer> silentNodeIds = Stream.of(
+                        admin.sendRequest("POST", "/acknowledge-loss", Map.of(), NodeOperations.Result[].class))
+                .filter(result -> result.error() != null)
+                .map(NodeOperations.Result::nodeId)
+                .toList();
+        admin.printResult(
+                Map.of("silent_node_ids", silentNodeIds),
+                () -> System.out.println(
+                        silentNodeIds.isEmpty()
+                                ? "The loss is acknowledged."
+                                : "Repeat the command when the nodes %s answer.".formatted(silentNodeIds)));
+        return silentNodeIds.isEmpty() ? 0 : 1;
+    }
+
     @Command(
             name = "declare-restore",
             description =
@@ -199,6 +217,15 @@ final class ClusterCommand {
                                 : node.holdsData() ? "; being replaced" : "; can be removed");
             }
             printTransitions(cluster);
+            if (cluster.unavailablePartitionCount() > 0) {
+                System.out.printf(
+                        "%d of %d partitions are unavailable.%n",
+                        cluster.unavailablePartitionCount(), cluster.partitionCount());
+            }
+            if (findMaxMetric(cluster, ClusterStatus.LOSS_METRIC) > 0) {
+                System.out.println(
+                        "Accepted data is lost. `cluster list-lost` lists it, and `cluster acknowledge-loss` ends this notice.");
+            }
         });
         return cluster.nodes().stream().allMatch(ClusterStatus.Node::ready) ? 0 : 1;
     }

@@ -127,11 +127,20 @@ final class NodeCommand implements Callable<Integer> {
                 () -> System.out.printf("Node %d is updated.%n", node.nodeId));
     }
 
-    @Command(name = "remove", description = "Remove a node that is drained, or lost and replaced. Its process stops.")
-    void removeNode(@Mixin AdminOptions admin, @Mixin NodeOption node) throws IOException, InterruptedException {
+    @Command(
+            name = "remove",
+            description =
+                    "Remove a node that is drained, or lost and replaced. Its process stops. Exits with 1 while its host holds a valid admin token.")
+    void removeNode(
+            @Mixin AdminOptions admin,
+            @Mixin NodeOption node,
+            @Option(names = "--keep-token", description = "The host's copy of the admin token is destroyed or trusted.")
+                    boolean keepsToken)
+            throws IOException, InterruptedException {
         try (AdminClient client = admin.createClient(nodeId -> nodeId != node.nodeId)) {
             admin.printResult(
-                    client.sendRequest("POST", "/nodes/remove", Map.of("id", node.nodeId), Object.class),
+                    client.sendRequest(
+                            "POST", "/nodes/remove", Map.of("id", node.nodeId, "keep_token", keepsToken), Object.class),
                     () -> System.out.printf("Node %d is removed.%n", node.nodeId));
         }
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.server.admin.AdminClient;
+import io.stageflow.server.admin.AdminCredentials;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.node.NodeProcess;
 import io.stageflow.server.tls.NodeCredentials;
@@ -139,7 +140,8 @@ class OperatorCommandsTest {
 
     /** Import and restore are single requests here, because their commands repeat one that makes no progress. */
     private static void assertRefusalsOfDrainedNode(int nodeId) throws Exception {
-        try (AdminClient client = new AdminClient(List.of(cluster.getUrl(nodeId)), directory.resolve("authority"))) {
+        try (AdminClient client = new AdminClient(
+                List.of(cluster.getUrl(nodeId)), new AdminCredentials.Directory(directory.resolve("authority")))) {
             cluster.waitUntil(
                     "cluster status",
                     _ -> runThroughNode(nodeId, "drain").output().contains("holds data of 0 copysets"));
@@ -166,7 +168,9 @@ class OperatorCommandsTest {
         try (ServerSocket socket = new ServerSocket(0, 8, InetAddress.ofLiteral("127.0.0.9"))) {
             String address = "127.0.0.9:" + socket.getLocalPort();
             requestJoin(8, address);
-            cluster.waitUntil("node remove --id 8", result -> result.exitCode() == 0);
+            cluster.waitUntil("node remove --id 8", result -> result.output().contains("nodeId=8 is removed"));
+            cluster.runCommand("node remove --id 8").assertResult(1, "holds an admin token that nodeIds=[0, 1, 2");
+            cluster.runCommand("node remove --id 8 --keep-token").assertResult(0, "Node 8 is removed");
             cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
 
             assertThatThrownBy(() -> requestJoin(9, address)).hasMessageContaining("was removed as nodeId=8");
@@ -182,7 +186,8 @@ class OperatorCommandsTest {
                 Json.MAPPER.writeValueAsString(node),
                 "certificate",
                 NodeCredentials.encodeCertificate(directory.resolve("authority/127.0.0.1")));
-        try (AdminClient client = new AdminClient(List.of(cluster.getUrl(0)), directory.resolve("authority"))) {
+        try (AdminClient client = new AdminClient(
+                List.of(cluster.getUrl(0)), new AdminCredentials.Directory(directory.resolve("authority")))) {
             client.sendRequest("POST", "/nodes/join", parameters, byte[].class);
         }
     }

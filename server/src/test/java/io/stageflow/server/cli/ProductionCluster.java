@@ -139,6 +139,11 @@ final class ProductionCluster implements AutoCloseable {
         awaitExitCode(nodeId);
     }
 
+    void killNodes(List<Integer> nodeIds) {
+        nodeIds.forEach(nodeId -> processes.get(nodeId).destroyForcibly());
+        nodeIds.forEach(this::awaitExitCode);
+    }
+
     int awaitExitCode(int nodeId) {
         return processes
                 .get(nodeId)

@@ -170,8 +170,16 @@ final class ReleaseCluster implements AutoCloseable {
     }
 
     CommandResult runCommand(Object... arguments) {
-        return CommandResult.runCommand(Stream.concat(Stream.of(arguments), Stream.of("--url", getAdminUrl(0)))
+        return CommandResult.runCommand(Stream.concat(Stream.of(arguments), listTargetOptions().stream())
                 .toArray());
+    }
+
+    /** A node of an earlier release creates no token. */
+    private List<Object> listTargetOptions() {
+        Path tokenFile = directory.resolve("data-0/admin.token");
+        return Files.exists(tokenFile)
+                ? List.of("--url", getAdminUrl(0), "--token-file", tokenFile)
+                : List.of("--url", getAdminUrl(0));
     }
 
     void waitForCommand(Object... arguments) throws Exception {

@@ -19,7 +19,7 @@ class ReleaseUpgradeTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "09183ccf"})
+    @ValueSource(strings = {"0.1.0", "09183ccf", "b4d3e84c"})
     void keepsAllMailOfAReleaseThatWasKilledUnderLoad(String release) throws Exception {
         try (ReleaseCluster cluster = new ReleaseCluster(directory, release)) {
             cluster.startNodes();
@@ -33,7 +33,10 @@ class ReleaseUpgradeTest {
                 assertExtends(content, mailbox.getValue());
                 assertNoUidGap(content, mailbox.getValue());
             }
-            cluster.waitUntil(() -> cluster.readLog().contains("The search index of the previous release is rebuilt"));
+            if (!release.equals("b4d3e84c")) {
+                cluster.waitUntil(
+                        () -> cluster.readLog().contains("The search index of the previous release is rebuilt"));
+            }
             assertThat(cluster.readLog())
                     .doesNotContain(
                             "differs from that on nodeId", "threw an exception", "The data directory is a copy");
@@ -80,7 +83,7 @@ class ReleaseUpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = "09183ccf")
+    @ValueSource(strings = {"09183ccf", "b4d3e84c"})
     void restoresTheBackupOfARelease(String release) throws Exception {
         try (ReleaseCluster cluster = new ReleaseCluster(directory, release)) {
             CommandResult verification = CommandResult.runCommand("verify-backup", directory.resolve("backup"));

@@ -36,7 +36,7 @@ class RollingUpgradeTest {
 
     @Test
     void keepsConfirmedMailAndChanges() throws Exception {
-        try (ReleaseCluster cluster = new ReleaseCluster(directory, "09183ccf");
+        try (ReleaseCluster cluster = new ReleaseCluster(directory, "b4d3e84c");
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             cluster.startNodes(System.getenv(RELEASE_VARIABLE));
             List<Future<?>> clients = new ArrayList<>();
