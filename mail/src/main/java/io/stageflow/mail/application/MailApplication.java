@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The mail graph with its SMTP and IMAP front ends, configured from a node's settings. */
@@ -49,6 +50,7 @@ public final class MailApplication implements Application<Envelope> {
     private final @Nullable ExternalScanStage scanStage;
     private final PublicCertificate certificate;
     private final IndexUpgrade indexUpgrade;
+    private final List<ImapServer> imapServers = new CopyOnWriteArrayList<>();
     private volatile @Nullable SmtpServer smtpServer;
 
     public MailApplication(Settings settings, NodeSettings nodeSettings) throws IOException {
@@ -136,28 +138,31 @@ public final class MailApplication implements Application<Envelope> {
         new RetentionSweeper(inventory, retentionRules, new NodeClocks(services.operations())::readClocks).start();
         ImapResources imapResources =
                 new ImapResources(maxImapConnectionCount, nodeSettings.getFrontEndMemoryBytes(), services.metrics());
+        services.runtime().addOutputListener(MailGraph.SCORE_STAGE, (_, _) -> imapResources.recordMessage());
         LoginThrottle loginThrottle = new LoginThrottle(
                 services.runtime(), new KnownClientStore(registry, Thread::startVirtualThread), System::nanoTime);
         services.metrics()
                 .registerCounter("imap_failed_logins", "Logins with wrong credentials", loginThrottle::getFailureCount);
         for (ImapSettings imapSettings : imapListeners) {
-            new ImapServer(
-                            imapSettings,
-                            imapResources,
-                            loginThrottle,
-                            events,
-                            services.eventLoopGroup(),
-                            services.runtime(),
-                            directory,
-                            certificate::getContext,
-                            services.metrics())
-                    .start();
+            ImapServer server = new ImapServer(
+                    imapSettings,
+                    imapResources,
+                    loginThrottle,
+                    events,
+                    services.eventLoopGroup(),
+                    services.runtime(),
+                    directory,
+                    certificate::getContext,
+                    services.metrics());
+            server.start();
+            imapServers.add(server);
         }
     }
 
     @Override
     public void stopFrontEnds() {
         Objects.requireNonNull(smtpServer).close();
+        imapServers.forEach(ImapServer::close);
     }
 
     @Override

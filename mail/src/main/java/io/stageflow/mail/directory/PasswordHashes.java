@@ -20,6 +20,8 @@ final class PasswordHashes {
     private static final Pattern ARGON2 = Pattern.compile(
             "\\$argon2(?<type>id?)\\$v=19\\$m=(?<memory>[0-9]{1,6}),t=(?<iterations>[0-9]{1,3}),p=(?<lanes>[0-9]{1,3})"
                     + "\\$(?<salt>[+/0-9A-Za-z]{11,})\\$(?<digest>[+/0-9A-Za-z]{22,})");
+    /** The scheme, and then bcrypt's cost or the parameters that have names. */
+    private static final Pattern COST_PARAMETERS = Pattern.compile("\\$2.\\$[0-9]+|\\$\\w+(\\$\\w+=[^$]*)*");
     /** The cost of SHA-crypt is quadratic in the password's length. */
     private static final int MAX_PASSWORD_LENGTH = 256;
 
@@ -36,6 +38,12 @@ final class PasswordHashes {
             return argon2.matches() && Integer.parseInt(argon2.group("memory")) <= MAX_ARGON2_MEMORY_KIB;
         }
         return (hash.startsWith("$2") ? BCRYPT : SHA_CRYPT).matcher(hash).matches();
+    }
+
+    /** Returns the same text for hashes whose verification takes equally long. */
+    static String getCostClass(String hash) {
+        Matcher parameters = COST_PARAMETERS.matcher(hash);
+        return parameters.lookingAt() ? parameters.group() : "";
     }
 
     static boolean verifyPassword(String password, String hash) {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -33,13 +34,13 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
     private final LocalDomains domains;
     private final ExecutorService lookupPool = createPool("directory-lookup-", LOOKUP_THREAD_COUNT);
     private final ExecutorService loginPool = createPool("directory-login-", LOOKUP_THREAD_COUNT);
-    private final ExecutorService passwordPool =
-            createPool("directory-password-", Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
+    private final PasswordChecker passwords;
 
     /** Starts {@code store}. */
     public StoredDirectory(UserStore store, LocalDomains domains, AccountRegistry registry, Metrics metrics) {
         this.store = store;
         this.domains = domains;
+        this.passwords = new PasswordChecker(metrics);
         store.startStore(registry, metrics);
     }
 
@@ -50,20 +51,22 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
 
     @Override
     public CompletableFuture<Optional<Account>> authenticate(String userName, String password) {
-        return startLogin(userName, password).thenCompose(StoredDirectory::completeLogin);
+        return startLogin(userName, password, new CompletableFuture<>()).thenCompose(StoredDirectory::completeLogin);
     }
 
     @Override
-    public CompletableFuture<Optional<CompletableFuture<Account>>> startLogin(String userName, String password) {
+    public CompletableFuture<Optional<CompletableFuture<Account>>> startLogin(
+            String userName, String password, CompletableFuture<?> cancellation) {
         // LDAP treats a bind with an empty password as a successful anonymous one.
         return password.isEmpty()
                 ? CompletableFuture.completedFuture(Optional.empty())
-                : checkLogin(userName, password, 0);
+                : checkLogin(userName, password, 0, cancellation);
     }
 
     @Override
     public CompletableFuture<Optional<Account>> confirmLogin(String userName, String password, Account account) {
-        return checkLogin(userName, password, account.credentialVersion()).thenCompose(StoredDirectory::completeLogin);
+        return checkLogin(userName, password, account.credentialVersion(), new CompletableFuture<>())
+                .thenCompose(StoredDirectory::completeLogin);
     }
 
     @Override
@@ -116,7 +119,7 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
     public void close() {
         lookupPool.shutdown();
         loginPool.shutdown();
-        passwordPool.shutdown();
+        passwords.close();
         store.close();
     }
 
@@ -141,14 +144,31 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
     }
 
     private CompletableFuture<Optional<CompletableFuture<Account>>> checkLogin(
-            String userName, String password, long checkedVersion) {
+            String userName, String password, long checkedVersion, CompletableFuture<?> cancellation) {
         return findUser(userName)
-                .thenCompose(user -> user.isEmpty()
-                                || (checkedVersion != 0 && user.get().getCredentialVersion() == checkedVersion)
-                        ? CompletableFuture.completedFuture(user)
-                        : callStore(
-                                passwordPool, () -> user.get().checkPassword(password) ? user : Optional.<User>empty()))
+                .thenCompose(user ->
+                        user.isEmpty() || (checkedVersion != 0 && user.get().getCredentialVersion() == checkedVersion)
+                                ? CompletableFuture.completedFuture(user)
+                                : checkPassword(user.get(), password, cancellation))
                 .thenApply(user -> user.map(this::resolveLogin));
+    }
+
+    private CompletableFuture<Optional<User>> checkPassword(
+            User user, String password, CompletableFuture<?> cancellation) {
+        if (cancellation.isDone()) {
+            return CompletableFuture.failedFuture(new CancellationException());
+        }
+        CompletableFuture<Boolean> check = passwords.checkPassword(user, password);
+        var _ = cancellation.thenRun(() -> check.cancel(false));
+        CompletableFuture<Optional<User>> result = new CompletableFuture<>();
+        var _ = check.whenComplete((isCorrect, failure) -> {
+            switch (failure) {
+                case null -> result.complete(Optional.of(user).filter(_ -> isCorrect));
+                case CancellationException _, RejectedExecutionException _ -> result.completeExceptionally(failure);
+                default -> reportFailure(result, failure.toString());
+            }
+        });
+        return result;
     }
 
     private static CompletableFuture<Optional<Account>> completeLogin(Optional<CompletableFuture<Account>> login) {

@@ -66,9 +66,11 @@ public interface UserDirectory {
 
     /**
      * Like {@link #authenticate}, but completes once the password is checked. The account follows, and may wait for the
-     * registry.
+     * registry. Once {@code cancellation} completes, no check starts. The result fails with
+     * {@code RejectedExecutionException} if too many checks wait.
      */
-    default CompletableFuture<Optional<CompletableFuture<Account>>> startLogin(String userName, String password) {
+    default CompletableFuture<Optional<CompletableFuture<Account>>> startLogin(
+            String userName, String password, CompletableFuture<?> cancellation) {
         return authenticate(userName, password).thenApply(account -> account.map(CompletableFuture::completedFuture));
     }
 

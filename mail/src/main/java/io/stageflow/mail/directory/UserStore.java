@@ -26,6 +26,11 @@ public interface UserStore extends AutoCloseable {
 
         boolean checkPassword(String password) throws IOException;
 
+        /** Returns the hash that alone decides {@link #checkPassword}, or null if a server decides. */
+        default @Nullable String getPasswordHash() {
+            return null;
+        }
+
         /** Returns the mailbox if it is known without a read of the registry. Does not block. */
         @Nullable
         String findCachedMailbox();

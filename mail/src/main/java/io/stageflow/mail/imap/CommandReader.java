@@ -37,13 +37,25 @@ final class CommandReader {
         this.folderNames = folderNames;
         this.connection = connection;
         this.remainingBytes = maxCommandBytes;
-        readNextLine();
+        readLine();
     }
 
     /** Continues with the line that follows a literal. */
     void readNextLine() throws IOException {
-        line = connection.readLine(remainingBytes);
-        remainingBytes -= line.length() + 1;
+        readLine();
+        checkLength();
+    }
+
+    /** The caller checks the first line once it has read the tag. */
+    void checkLength() {
+        if (remainingBytes < 0) {
+            throw ImapException.createBad("[TOOBIG] The command exceeds its length limit");
+        }
+    }
+
+    private void readLine() throws IOException {
+        line = connection.readLine(Math.max(0, remainingBytes));
+        remainingBytes = Math.max(-1, remainingBytes - line.length() - 1);
         position = 0;
     }
 
@@ -202,7 +214,7 @@ final class CommandReader {
             for (long length = Long.parseLong(literal.group(1)); length > 0; ) {
                 length -= connection.readBytes(length).remaining();
             }
-            readNextLine();
+            readLine();
         }
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -41,7 +42,13 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** A longer command needs command memory. RFC 7162 4 asks clients to stay within this length. */
     private static final int UNRESERVED_COMMAND_BYTES = 8192;
 
-    private static final int TERMINATION_TIMEOUT_SECONDS = 2;
+    /** Holds the announcement of a literal. */
+    private static final int LINE_END_LENGTH = 32;
+
+    static final int TERMINATION_TIMEOUT_SECONDS = 2;
+
+    /** A half-close looks like a close. A script that sends one is still served if it need not wait longer. */
+    private static final Duration HALF_CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
     final ImapResources resources;
     private final ConnectionLease lease;
@@ -51,11 +58,13 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final InetAddress clientAddress;
     private final ConcurrentLinkedQueue<byte[]> receivedChunks = new ConcurrentLinkedQueue<>();
     private final Semaphore events = new Semaphore(0);
+    private volatile long receiveNanos;
     private volatile boolean isInputClosed;
     private volatile @Nullable String terminationReason;
     private ByteBuffer input = ByteBuffer.allocate(0);
     private long deadlineNanos;
     private long commandLength;
+    private boolean isEncrypted;
 
     /** Owned by the event loop. */
     private Future<?> deadlineTimer = CompletableFuture.completedFuture(null);
@@ -71,6 +80,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+        receiveNanos = System.nanoTime();
         receivedChunks.add(ByteBufUtil.getBytes(bytes));
         events.release();
     }
@@ -111,7 +121,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     boolean isEncrypted() {
-        return channel.pipeline().get(SslHandler.class) != null;
+        return isEncrypted;
     }
 
     /** Counts the session toward the shares of {@code mailbox}, or of the client's address if that is null. */
@@ -124,6 +134,44 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
                     "[UNAVAILABLE] Too many connections of this " + (mailbox == null ? "address" : "account"));
         }
         memory.setOwner(owner);
+    }
+
+    /** Waits until {@code queue} admits the next request of this session. Returns false if it is refused. */
+    boolean awaitAdmission(PacedQueue queue) {
+        CompletableFuture<Boolean> admission = queue.admitRequest(memory.getOwner(), getScheduler());
+        if (!admission.isDone() && !awaitResult(admission, resources.nanoClock.getAsLong(), ReaderAdmission.TIMEOUT)) {
+            admission.complete(false);
+        }
+        return admission.join();
+    }
+
+    /**
+     * Waits for {@code result}. Returns false earlier if the client has left, the session is terminated, or
+     * {@code timeout} has passed since {@code startNanos}.
+     */
+    boolean awaitResult(CompletableFuture<?> result, long startNanos, Duration timeout) {
+        if (result.isDone()) {
+            return true;
+        }
+        var _ = result.whenComplete((_, _) -> events.release());
+        try {
+            while (!result.isDone() && !isAbandoned(startNanos, timeout)) {
+                events.tryAcquire(getRemainingNanos(startNanos, timeout), TimeUnit.NANOSECONDS);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        TimeSlice.startSlice();
+        return result.isDone();
+    }
+
+    /** Whether {@link #awaitResult} would no longer wait. */
+    boolean isAbandoned(long startNanos, Duration timeout) {
+        return !channel.isActive() || terminationReason != null || getRemainingNanos(startNanos, timeout) <= 0;
+    }
+
+    private long getRemainingNanos(long startNanos, Duration timeout) {
+        return startNanos + (isInputClosed ? HALF_CLOSE_TIMEOUT : timeout).toNanos() - resources.nanoClock.getAsLong();
     }
 
     /**
@@ -197,12 +245,15 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         return bytes;
     }
 
-    /** Returns the next line without its line break. */
+    /**
+     * Returns the next line without its line break. A line above {@code maxLength} keeps only that many characters and
+     * its end.
+     */
     String readLine(int maxLength) throws IOException {
         StringBuilder line = new StringBuilder();
         for (fillInput(); input.get(input.position()) != '\n'; fillInput()) {
-            if (line.length() >= maxLength) {
-                throw new IOException("The command exceeds its length limit");
+            if (line.length() >= maxLength + 2 * LINE_END_LENGTH) {
+                line.delete(maxLength, maxLength + LINE_END_LENGTH);
             }
             addCommandText(1);
             line.append((char) (input.get() & 0xff));
@@ -246,15 +297,27 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         writer.flushOutput();
     }
 
-    /** Sends the pending output in plaintext. Plaintext that was pipelined behind STARTTLS is discarded. */
-    void startTls(SslContext tlsContext) {
+    /**
+     * Sends the pending output in plaintext. Plaintext that was pipelined behind STARTTLS is discarded. With
+     * {@code isImplicit}, the input that has arrived is the start of the handshake.
+     */
+    void startTls(SslContext tlsContext, boolean isImplicit) {
         ByteBuf plaintext = writer.takeOutput();
         input = ByteBuffer.allocate(0);
+        isEncrypted = true;
         channel.eventLoop()
                 .submit(() -> {
+                    byte[][] earlyChunks = receivedChunks.toArray(byte[][]::new);
                     receivedChunks.clear();
                     channel.writeAndFlush(plaintext);
-                    channel.pipeline().addFirst(tlsContext.newHandler(channel.alloc()));
+                    SslHandler handler = tlsContext.newHandler(channel.alloc());
+                    handler.setHandshakeTimeoutMillis(ImapSession.LOGIN_TIMEOUT.toMillis());
+                    channel.pipeline().addFirst(handler);
+                    if (isImplicit) {
+                        channel.pipeline()
+                                .fireChannelRead(Unpooled.wrappedBuffer(earlyChunks))
+                                .fireChannelReadComplete();
+                    }
                 })
                 .awaitUninterruptibly();
     }
@@ -290,7 +353,9 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
             throw new IOException("The idle timeout expired");
         }
         memory.suspendContent();
+        long flushNanos = System.nanoTime();
         var flush = writer.startFlush(isWritten -> {
+            resources.admission.load.recordHandOff(System.nanoTime() - flushNanos);
             // A read after the end of the input would close the channel before the last responses.
             if (isWritten && !isInputClosed) {
                 deadlineTimer.cancel(false);
@@ -307,6 +372,9 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         } else {
             // A timed wait of a virtual thread would wake the scheduler's timer thread twice.
             events.acquireUninterruptibly();
+        }
+        if (receiveNanos - flushNanos > 0) {
+            resources.admission.load.recordHandOff(System.nanoTime() - receiveNanos);
         }
         writer.finishFlush(flush);
         TimeSlice.startSlice();

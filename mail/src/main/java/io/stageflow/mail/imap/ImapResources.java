@@ -6,9 +6,10 @@ import io.stageflow.mail.net.IpRange;
 import java.net.InetAddress;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 
 /**
- * The connections and the memory that all IMAP listeners of a node share (I1). The owner of a session is its account,
+ * The connections, memory and CPU that all IMAP listeners of a node share (I1). The owner of a session is its account,
  * and its address only until it logs in, so a webmail host has the shares of all its users. Thread-safe.
  */
 public final class ImapResources {
@@ -27,10 +28,19 @@ public final class ImapResources {
     final FairShareLimiter<String> viewMemory;
     final Set<ViewLease> leasesWithSearchCache = ConcurrentHashMap.newKeySet();
     final FetchCache fetchCache;
+    final ReaderAdmission admission;
+    final LongSupplier nanoClock;
     private final long viewMemoryBytes;
     private final long commandMemoryBytes;
 
     public ImapResources(int maxConnectionCount, long memoryBytes, Metrics metrics) {
+        this(maxConnectionCount, memoryBytes, System::nanoTime, metrics);
+    }
+
+    ImapResources(int maxConnectionCount, long memoryBytes, LongSupplier nanoClock, Metrics metrics) {
+        this.nanoClock = nanoClock;
+        admission =
+                new ReaderAdmission(maxConnectionCount, Runtime.getRuntime().availableProcessors(), nanoClock, metrics);
         connections =
                 new FairShareLimiter<>(maxConnectionCount, BASE_CONNECTION_COUNT, Math.ceilDiv(maxConnectionCount, 2));
         long cacheBytes = memoryBytes / 24;
@@ -41,6 +51,11 @@ public final class ImapResources {
         contentMemory = createMemoryPool("content", memoryBytes * 2 / 3 - cacheBytes - viewMemoryBytes, metrics);
         commandMemoryBytes = memoryBytes / 3;
         commandMemory = createMemoryPool("command", commandMemoryBytes, metrics);
+    }
+
+    /** Counts an accepted message, which entitles readers to as much CPU. */
+    public void recordMessage() {
+        admission.load.recordMessage();
     }
 
     /** Limits the views of one account, and the usage up to which sessions keep search caches. */

@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -33,6 +36,8 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +51,10 @@ public final class ImapServer implements AutoCloseable {
      */
     private static final long MAX_UNSENT_BYTES = 256 * 1024;
 
+    /** Refused connections count toward no limit, and each may take 10 s for its handshake. */
+    private static final int MAX_TLS_REFUSAL_COUNT = 32;
+
+    private final Semaphore tlsRefusalPermits = new Semaphore(MAX_TLS_REFUSAL_COUNT);
     private final ImapContext context;
     private final ImapResources resources;
     private final EventLoopGroup eventLoops;
@@ -119,8 +128,18 @@ public final class ImapServer implements AutoCloseable {
         return localAddress;
     }
 
+    /** Ends each session with BYE. A running command has {@code TERMINATION_TIMEOUT_SECONDS} to finish. */
     @Override
     public void close() {
+        for (Channel channel : channels) {
+            ImapConnection connection = channel.pipeline().get(ImapConnection.class);
+            if (connection == null) {
+                channel.close();
+            } else {
+                connection.terminateSession("[UNAVAILABLE] The server is shutting down");
+            }
+        }
+        channels.newCloseFuture().awaitUninterruptibly(ImapConnection.TERMINATION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         channels.close().awaitUninterruptibly();
     }
 
@@ -132,37 +151,48 @@ public final class ImapServer implements AutoCloseable {
         ConnectionLease lease = new ConnectionLease(resources.connections);
         channel.closeFuture().addListener(_ -> lease.close());
         InetAddress peerAddress = channel.remoteAddress().getAddress();
-        if (!admitAddress(channel, lease, peerAddress)) {
-            return;
-        }
         channels.add(channel);
         IpRange peer = IpRange.fromAddress(peerAddress);
-        if (IpRange.isInAnyRange(context.settings().loadBalancers(), peer.high(), peer.low())) {
-            ProxyProtocol.readHeader(channel, clientAddress -> {
-                if (admitAddress(channel, lease, clientAddress)) {
-                    startSession(channel, lease, clientAddress);
-                }
-            });
+        if (!IpRange.isInAnyRange(context.settings().loadBalancers(), peer.high(), peer.low())) {
+            admitClient(channel, lease, peerAddress);
+        } else if (lease.assignOwner(ImapResources.formatAddressOwner(peerAddress))) {
+            ProxyProtocol.readHeader(channel, clientAddress -> admitClient(channel, lease, clientAddress));
         } else {
-            startSession(channel, lease, peerAddress);
+            refuseConnection(channel, /* mayStartTls= */ false);
         }
     }
 
-    /** Returns false, and closes the channel, if {@code address} has used its share of the connections. */
-    private static boolean admitAddress(SocketChannel channel, ConnectionLease lease, InetAddress address) {
-        boolean isAdmitted = lease.assignOwner(ImapResources.formatAddressOwner(address));
-        if (!isAdmitted) {
-            channel.writeAndFlush(Unpooled.copiedBuffer("* BYE [UNAVAILABLE] Too many connections\r\n", UTF_8))
-                    .addListener(ChannelFutureListener.CLOSE);
+    private void admitClient(SocketChannel channel, ConnectionLease lease, InetAddress address) {
+        if (lease.assignOwner(ImapResources.formatAddressOwner(address))) {
+            startSession(channel, lease, address);
+        } else {
+            refuseConnection(channel, /* mayStartTls= */ true);
         }
-        return isAdmitted;
+    }
+
+    /** A client of implicit TLS can read the response only after a handshake. Without one, it gets no response. */
+    private void refuseConnection(SocketChannel channel, boolean mayStartTls) {
+        if (context.settings().usesImplicitTls()) {
+            if (!mayStartTls || !tlsRefusalPermits.tryAcquire()) {
+                channel.close();
+                return;
+            }
+            channel.closeFuture().addListener(_ -> tlsRefusalPermits.release());
+            channel.pipeline()
+                    .addLast(
+                            Objects.requireNonNull(context.tlsContext().get()).newHandler(channel.alloc()),
+                            new ChannelInboundHandlerAdapter() {
+                                @Override
+                                public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+                                    channel.close();
+                                }
+                            });
+        }
+        channel.writeAndFlush(Unpooled.copiedBuffer("* BYE [UNAVAILABLE] Too many connections\r\n", UTF_8))
+                .addListener(ChannelFutureListener.CLOSE);
     }
 
     private void startSession(SocketChannel channel, ConnectionLease lease, InetAddress clientAddress) {
-        if (context.settings().usesImplicitTls()) {
-            channel.pipeline()
-                    .addLast(Objects.requireNonNull(context.tlsContext().get()).newHandler(channel.alloc()));
-        }
         ImapConnection connection = new ImapConnection(channel, clientAddress, resources, lease);
         channel.pipeline().addLast(connection);
         Thread.ofVirtual().name("imap-session").start(new ImapSession(context, connection));

@@ -28,9 +28,14 @@ final class ImapSession implements Runnable {
     private static final String CAPABILITIES =
             "IMAP4rev1 LITERAL+ SASL-IR ID IDLE NAMESPACE CHILDREN SPECIAL-USE UIDPLUS MOVE UNSELECT UNAUTHENTICATE QUOTA STATUS=SIZE";
 
-    private static final Duration LOGIN_TIMEOUT = Duration.ofMinutes(2);
+    static final String OVERLOAD_TEXT = "[UNAVAILABLE] The server is overloaded; try again later";
+
+    static final Duration LOGIN_TIMEOUT = Duration.ofMinutes(2);
     /** RFC 3501 5.4 requires at least 30 minutes. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(31);
+
+    /** NAT and load balancers drop silent connections. Each response also wakes a phone's radio. */
+    static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(90);
 
     private static final Duration IDLE_RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -55,8 +60,17 @@ final class ImapSession implements Runnable {
     @Override
     public void run() {
         try {
-            connection.writeLine("* OK [CAPABILITY " + listCapabilities() + "] Stageflow is ready");
-            runCommands();
+            boolean usesImplicitTls = context.settings().usesImplicitTls();
+            if (connection.awaitAdmission(connection.resources.admission.sessions)) {
+                if (usesImplicitTls) {
+                    connection.startTls(requireTlsContext(), /* isImplicit= */ true);
+                }
+                connection.writeLine("* OK [CAPABILITY " + listCapabilities() + "] Stageflow is ready");
+                runCommands();
+            } else if (!usesImplicitTls) {
+                // With implicit TLS, the handshake for this response would take the CPU that is lacking.
+                connection.writeLine("* BYE " + OVERLOAD_TEXT);
+            }
             connection.flushOutput();
         } catch (IOException | RejectedExecutionException failure) {
             LOGGER.debug("An IMAP connection failed: {}", failure.getMessage());
@@ -117,11 +131,14 @@ final class ImapSession implements Runnable {
         String tag = "*";
         try {
             tag = reader.readToken("*+");
+            reader.checkLength();
             String name = reader.readKeyword();
-            if (name.equals("STARTTLS") && login == null) {
+            if (!admitCommand(name)) {
+                connection.writeLine(tag + " NO " + OVERLOAD_TEXT);
+            } else if (name.equals("STARTTLS") && login == null) {
                 SslContext tlsContext = requireTlsContext();
                 connection.writeLine(tag + " OK Begin TLS negotiation");
-                connection.startTls(tlsContext);
+                connection.startTls(tlsContext, /* isImplicit= */ false);
             } else if (name.equals("APPEND")) {
                 String text = AppendCommand.appendMessage(context, connection, requireAccount(), reader);
                 synchronizeAfterCommand(true);
@@ -144,6 +161,19 @@ final class ImapSession implements Runnable {
         if (selectionFailure != null) {
             throw selectionFailure;
         }
+    }
+
+    /** Returns false if the command is refused. The commands before a login were admitted with their session. */
+    private boolean admitCommand(String name) {
+        ReaderAdmission admission = connection.resources.admission;
+        if (login != null && !name.equals("LOGOUT") && !connection.awaitAdmission(admission.commands)) {
+            if (name.equals("SELECT") || name.equals("EXAMINE")) {
+                selected = null; // RFC 3501 6.3.1.
+            }
+            return false;
+        }
+        admission.load.recordCommand();
+        return true;
     }
 
     static String formatCompletion(String commandName, String responseCode) {
@@ -274,6 +304,7 @@ final class ImapSession implements Runnable {
         requireAccount();
         connection.writeLine("+ Idling");
         CompletableFuture<?> change = new CompletableFuture<>();
+        long keepaliveNanos = connection.resources.nanoClock.getAsLong();
         try {
             do {
                 change = new CompletableFuture<>();
@@ -281,6 +312,14 @@ final class ImapSession implements Runnable {
                     change.orTimeout(IDLE_RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
                 } else if (selected != null) {
                     change = selected.client.awaitChange(selected.folderId, selected.state);
+                } else {
+                    change.orTimeout(KEEPALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS);
+                }
+                // The wait for a change ends at least every 30 s.
+                long nowNanos = connection.resources.nanoClock.getAsLong();
+                if (nowNanos - keepaliveNanos >= KEEPALIVE_INTERVAL.toNanos()) {
+                    keepaliveNanos = nowNanos;
+                    connection.writeLine("* OK Still idling");
                 }
                 updateViewLease();
             } while (!connection.awaitInput(change));

@@ -7,12 +7,33 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEvent;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
 
-/** LOGIN and AUTHENTICATE PLAIN. */
-record LoginCommand(ImapContext context, ImapConnection connection) {
+/**
+ * One LOGIN or AUTHENTICATE PLAIN. Overload ends it with BYE, because many clients ask for another password after any
+ * NO.
+ */
+final class LoginCommand {
+    /** Exceeds the timeout of a request to the directory, which has a response of its own. */
+    static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+    private final ImapContext context;
+    private final ImapConnection connection;
+    private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    private long startNanos;
+
+    LoginCommand(ImapContext context, ImapConnection connection) {
+        this.context = context;
+        this.connection = connection;
+    }
+
     ActiveLogin authenticateUser(String name, CommandReader reader) throws IOException {
         if (!connection.isConfidential()) {
             throw ImapException.createNo("[PRIVACYREQUIRED] A password needs TLS; use STARTTLS");
@@ -21,12 +42,20 @@ record LoginCommand(ImapContext context, ImapConnection connection) {
                 ? List.of(reader.readText(UTF_8), reader.readText(UTF_8))
                 : readPlainCredentials(reader);
         reader.expectEnd();
-        String userName = credentials.get(0);
-        String password = credentials.get(1);
+        startNanos = connection.resources.nanoClock.getAsLong();
+        try {
+            return logIn(credentials.get(0), credentials.get(1));
+        } catch (CancellationException _) {
+            cancellation.complete(null);
+            throw new IOException(ImapSession.OVERLOAD_TEXT);
+        }
+    }
+
+    private ActiveLogin logIn(String userName, String password) throws IOException {
         UserDirectory directory = context.directory();
         // All login names of an account share its limits. As a local part, its id is not converted like a domain.
         String accountName = context.loginThrottle()
-                .runLookup(connection.getClientAddress(), () -> awaitDirectory(directory.findAccountId(userName)))
+                .runLookup(connection.getClientAddress(), () -> awaitDirectory(() -> directory.findAccountId(userName)))
                 .map(id -> id + "@")
                 .orElse(userName);
         // The throttle's permits are free again before the account's partition must answer.
@@ -34,12 +63,12 @@ record LoginCommand(ImapContext context, ImapConnection connection) {
                 .runAttempt(
                         connection.getClientAddress(),
                         accountName,
-                        () -> awaitDirectory(directory.startLogin(userName, password)))
+                        () -> awaitDirectory(() -> directory.startLogin(userName, password, cancellation)))
                 .orElseThrow(() -> {
                     recordLogin(userName, "Wrong user name or password");
                     return ImapException.createNo("[AUTHENTICATIONFAILED] Wrong user name or password");
                 });
-        UserDirectory.Account account = awaitDirectory(pendingAccount);
+        UserDirectory.Account account = awaitDirectory(() -> pendingAccount);
         recordLogin(userName, "Logged in");
         connection.assignOwner(account.mailbox());
         return new ActiveLogin(
@@ -50,11 +79,23 @@ record LoginCommand(ImapContext context, ImapConnection connection) {
                 connection::terminateSession);
     }
 
-    private static <T> T awaitDirectory(CompletableFuture<T> result) {
-        return result.exceptionally(_ -> {
-                    throw new UnavailableException("the user directory is unavailable");
-                })
-                .join();
+    /** Throws {@link CancellationException} if the client has left, the timeout has passed or the queue is full. */
+    private <T> T awaitDirectory(Supplier<CompletableFuture<T>> request) {
+        // The login may have waited for the throttle's permits.
+        if (connection.isAbandoned(startNanos, TIMEOUT)) {
+            throw new CancellationException();
+        }
+        CompletableFuture<T> result = request.get();
+        if (!connection.awaitResult(result, startNanos, TIMEOUT)) {
+            throw new CancellationException();
+        }
+        try {
+            return result.join();
+        } catch (CompletionException failure) {
+            throw failure.getCause() instanceof RejectedExecutionException
+                    ? new CancellationException()
+                    : new UnavailableException("the user directory is unavailable");
+        }
     }
 
     private void recordLogin(String userName, String result) {

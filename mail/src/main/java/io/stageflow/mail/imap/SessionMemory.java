@@ -45,6 +45,10 @@ final class SessionMemory {
         this.owner = owner;
     }
 
+    String getOwner() {
+        return owner;
+    }
+
     void setOwner(String owner) {
         this.owner = owner;
     }

@@ -1,0 +1,56 @@
+package io.stageflow.mail.imap;
+
+import io.stageflow.core.metrics.Metrics;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * Divides a saturated node's CPU between readers and mail. New sessions wait at a lower delay than the commands of open
+ * ones, so those wait only if they alone exceed the readers' share. See journal/login-storm.md. Thread-safe.
+ */
+final class ReaderAdmission {
+    /** With the timeout of a login, it stays below the 30 s after which clients commonly disconnect. */
+    static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    /** Admission of mail tolerates this delay, so the readers' queues do not make it refuse. */
+    private static final long SESSION_DELAY_NANOS = Long.getLong("readers.delay", 10) * 1_000_000;
+
+    private static final long COMMAND_DELAY_NANOS = 2 * SESSION_DELAY_NANOS;
+
+    /** Each of these rates takes about a tenth of a core. */
+    private static final int MIN_SESSIONS_PER_CORE_SECOND = 25;
+
+    private static final int MIN_COMMANDS_PER_CORE_SECOND = 250;
+
+    final ReaderLoad load;
+    final PacedQueue sessions;
+    final PacedQueue commands;
+
+    ReaderAdmission(int maxConnectionCount, int coreCount, LongSupplier nanoClock, Metrics metrics) {
+        load = new ReaderLoad(nanoClock);
+        sessions = new PacedQueue(
+                Math.ceilDiv(maxConnectionCount, 2),
+                MIN_SESSIONS_PER_CORE_SECOND * coreCount,
+                () -> load.computeHeadroom(SESSION_DELAY_NANOS),
+                nanoClock);
+        // A connection has one command at a time, so the limit of connections bounds this queue.
+        commands = new PacedQueue(
+                Integer.MAX_VALUE,
+                MIN_COMMANDS_PER_CORE_SECOND * coreCount,
+                () -> load.computeHeadroom(COMMAND_DELAY_NANOS),
+                nanoClock);
+        registerMetrics("session", sessions, metrics);
+        registerMetrics("command", commands, metrics);
+    }
+
+    private static void registerMetrics(String kind, PacedQueue queue, Metrics metrics) {
+        metrics.registerGauge(
+                "imap_admission_waiting", "IMAP requests that wait for CPU", queue::getWaitingCount, "kind", kind);
+        metrics.registerCounter(
+                "imap_admission_refusals",
+                "IMAP requests refused for lack of CPU",
+                queue::getRefusalCount,
+                "kind",
+                kind);
+    }
+}
