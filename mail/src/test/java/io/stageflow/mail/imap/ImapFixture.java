@@ -43,6 +43,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** An IMAP server on the real mailbox and index stages, in one process. */
@@ -54,7 +55,9 @@ final class ImapFixture implements AutoCloseable {
     /** The server's requests to mailboxes. */
     final InterceptingClient requests;
 
-    final ImapResources resources = new ImapResources(200, 12 << 20, new Metrics());
+    final AtomicLong clockOffsetNanos = new AtomicLong();
+    final ImapResources resources =
+            new ImapResources(200, 12 << 20, () -> System.nanoTime() + clockOffsetNanos.get(), new Metrics());
     volatile SslContext tlsContext;
     volatile long quotaBytes;
     /** Each iteration of the event loop takes one permit. */
@@ -65,7 +68,7 @@ final class ImapFixture implements AutoCloseable {
                 iterationPermits.acquire();
                 return hasTasks ? pollEvents.get() : SelectStrategy.SELECT;
             }));
-    private final ImapServer server;
+    final ImapServer server;
     private final List<Client> clients = new ArrayList<>();
 
     ImapFixture(Path indexDirectory, IpRange... loadBalancers) throws IOException {
@@ -85,7 +88,7 @@ final class ImapFixture implements AutoCloseable {
         this(indexDirectory, false, List.of(), '/', users);
     }
 
-    private ImapFixture(
+    ImapFixture(
             Path indexDirectory,
             boolean usesImplicitTls,
             List<IpRange> loadBalancers,
@@ -183,8 +186,9 @@ final class ImapFixture implements AutoCloseable {
         return server.getConnectionCount();
     }
 
-    void openClient() throws IOException {
+    Client openClient() throws IOException {
         clients.add(new Client(new Socket(InetAddress.getLoopbackAddress(), getPort())));
+        return clients.getLast();
     }
 
     Client connectClient(String... initialLines) throws IOException {

@@ -56,6 +56,15 @@ class ImplicitTlsTest {
         }
     }
 
+    @Test
+    void refusesAConnectionInsideTls(@TempDir Path directory) throws Exception {
+        try (ImapFixture fixture = new ImapFixture(directory, true, List.of());
+                var _ = fixture.resources.connections.tryAcquire(ImapResources.formatAddressOwner(LOOPBACK), 100);
+                Socket socket = new Socket(LOOPBACK, fixture.getPort())) {
+            assertThat(createTlsClient(socket).readUntil("*")).startsWith("* BYE [UNAVAILABLE]");
+        }
+    }
+
     private static Client createTlsClient(Socket socket) throws IOException, GeneralSecurityException {
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);

@@ -125,43 +125,21 @@ class PartitionIsolationTest {
 
         @Override
         public List<User> findUsers(List<String> addresses) {
-            return List.of(new StalledUser(addresses));
+            return List.of(new StalledUser(addresses.getFirst()));
         }
 
         @Override
         public void close() {}
     }
 
-    private final class StalledUser implements UserStore.User {
-        private final List<String> addresses;
-
-        StalledUser(List<String> addresses) {
-            this.addresses = addresses;
-        }
-
-        @Override
-        public List<String> getAddresses() {
-            return addresses;
-        }
-
-        @Override
-        public long getQuotaBytes() {
-            return 0;
-        }
-
-        @Override
-        public long getCredentialVersion() {
-            return 1;
-        }
-
-        @Override
-        public boolean checkPassword(String password) {
-            return password.equals(ImapFixture.PASSWORD);
+    private final class StalledUser extends StubUser {
+        StalledUser(String address) {
+            super(address);
         }
 
         @Override
         public @Nullable String findCachedMailbox() {
-            return addresses.contains(ImapFixture.USER) ? ImapFixture.USER : null;
+            return address.equals(ImapFixture.USER) ? ImapFixture.USER : null;
         }
 
         @Override
@@ -169,11 +147,6 @@ class PartitionIsolationTest {
             waitingCount.incrementAndGet();
             timeout.join();
             throw new UnavailableException("the registry's partition has no majority");
-        }
-
-        @Override
-        public void attachMailbox(String mailbox) {
-            throw new UnsupportedOperationException();
         }
     }
 }

@@ -1,0 +1,146 @@
+package io.stageflow.mail.imap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.stageflow.core.metrics.Metrics;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One core as a queue in simulated time. A command and a message each take 1 ms, and a session has 5 commands. */
+class ReaderAdmissionTest {
+    private static final int COMMANDS_PER_SESSION = 5;
+    private static final int MEASURED_SECONDS = 10;
+
+    /** Admission of mail refuses at this delay. */
+    private static final int MAIL_DELAY_MILLIS = 30;
+
+    private record Waiter(long deadlineMillis, CompletableFuture<Boolean> result) {}
+
+    private final EmbeddedChannel timers = new EmbeddedChannel();
+    private long nowMillis;
+    private final ReaderAdmission admission =
+            new ReaderAdmission(100_000, 1, () -> nowMillis * 1_000_000, new Metrics());
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private long queuedMillis;
+    private long foreignDelayMillis;
+    private int messageCount;
+    private int commandCount;
+    private int sessionCount;
+
+    @BeforeEach
+    void stopClock() {
+        timers.freezeTime();
+    }
+
+    @Test
+    void readersGetTheCpuThatMailLeaves() {
+        runLoad(300, 1000, 0);
+        assertThat(messageCount).isGreaterThan(290 * MEASURED_SECONDS);
+        assertThat(commandCount).isGreaterThan(630 * MEASURED_SECONDS);
+    }
+
+    @Test
+    void overloadedReadersAndMailGetHalfEach() {
+        runLoad(1000, 1000, 0);
+        assertThat(messageCount).isBetween(400 * MEASURED_SECONDS, 600 * MEASURED_SECONDS);
+        assertThat(commandCount).isBetween(400 * MEASURED_SECONDS, 600 * MEASURED_SECONDS);
+    }
+
+    @Test
+    void overloadOfMailDelaysNoSessionWithinTheShare() {
+        runLoad(1000, 60, 0);
+        assertThat(sessionCount).isEqualTo(60 * MEASURED_SECONDS);
+        assertThat(admission.sessions.getWaitingCount()).isZero();
+    }
+
+    @Test
+    void openSessionsAloneLeaveMailItsShare() {
+        runLoad(400, 0, 3000);
+        assertThat(messageCount).isGreaterThan(360 * MEASURED_SECONDS);
+        assertThat(commandCount).isGreaterThan(500 * MEASURED_SECONDS);
+    }
+
+    @Test
+    void delayOfOtherWorkLeavesAMinimumRate() {
+        foreignDelayMillis = 500;
+        runLoad(0, 1000, 0);
+        assertThat(sessionCount).isBetween(24 * MEASURED_SECONDS, 26 * MEASURED_SECONDS);
+    }
+
+    @Test
+    void oneAddressLeavesHalfOfTheRateToOthers() {
+        for (int index = 0; index < 10_000; index++) {
+            var _ = admission.sessions.admitRequest("flood", timers.eventLoop());
+        }
+        List<CompletableFuture<Boolean>> others = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            others.add(admission.sessions.admitRequest("other" + index, timers.eventLoop()));
+        }
+        while (!others.stream().allMatch(CompletableFuture::isDone)) {
+            advanceClock();
+        }
+        assertThat(admission.sessions.getWaitingCount()).isGreaterThan(9800);
+    }
+
+    /** Applies the rates per second, and counts after a start of 15 s. */
+    private void runLoad(int messageRate, int sessionRate, int commandRate) {
+        while (nowMillis < (15 + MEASURED_SECONDS) * 1000) {
+            if (nowMillis == 15_000) {
+                messageCount = commandCount = sessionCount = 0;
+            }
+            advanceClock();
+            if (countArrivals(messageRate) > 0 && queuedMillis < MAIL_DELAY_MILLIS) {
+                queuedMillis++;
+                messageCount++;
+                admission.load.recordMessage();
+            }
+            for (long count = countArrivals(sessionRate); count > 0; count--) {
+                admitRequest(admission.sessions, () -> {
+                    sessionCount++;
+                    for (int index = 0; index < COMMANDS_PER_SESSION; index++) {
+                        admitRequest(admission.commands, this::runCommand);
+                    }
+                });
+            }
+            for (long count = countArrivals(commandRate); count > 0; count--) {
+                admitRequest(admission.commands, this::runCommand);
+            }
+        }
+    }
+
+    private long countArrivals(int ratePerSecond) {
+        return nowMillis * ratePerSecond / 1000 - (nowMillis - 1) * ratePerSecond / 1000;
+    }
+
+    private void admitRequest(PacedQueue queue, Runnable work) {
+        CompletableFuture<Boolean> result = queue.admitRequest("owner", timers.eventLoop());
+        waiters.add(new Waiter(nowMillis + ReaderAdmission.TIMEOUT.toMillis(), result));
+        var _ = result.thenAccept(isAdmitted -> {
+            if (isAdmitted) {
+                work.run();
+            }
+        });
+    }
+
+    private void runCommand() {
+        admission.load.recordCommand();
+        admission.load.recordHandOff((queuedMillis++ + foreignDelayMillis) * 1_000_000);
+        commandCount++;
+    }
+
+    private void advanceClock() {
+        nowMillis++;
+        queuedMillis = Math.max(0, queuedMillis - 1);
+        timers.advanceTimeBy(1, TimeUnit.MILLISECONDS);
+        timers.runScheduledPendingTasks();
+        while (!waiters.isEmpty() && waiters.element().deadlineMillis() <= nowMillis) {
+            waiters.remove().result().complete(false);
+        }
+    }
+}
