@@ -21,13 +21,16 @@ class DemoIT {
                 "cluster",
                 "start",
                 directoryOption,
-                "--nodes=3",
+                "--nodes=4",
+                "--zones=3",
                 "--base-port=0",
                 "--set=security.credentials_directory=127.0.0.1");
         try {
             assertThat(runCommand("cluster", "status", directoryOption).lines())
                     .filteredOn(line -> line.endsWith(" ready"))
-                    .hasSize(3);
+                    .hasSize(4);
+            assertThat(runCommand("cluster", "status", directoryOption, "--json"))
+                    .containsSubsequence("zone-0", "zone-1", "zone-2", "zone-0");
         } finally {
             runCommand("cluster", "stop", directoryOption);
         }

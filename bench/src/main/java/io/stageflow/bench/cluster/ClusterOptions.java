@@ -26,6 +26,13 @@ public final class ClusterOptions {
             description = "Run on these machines. Start the same command on each, with its index as --generator.")
     List<String> hosts = new ArrayList<>();
 
+    @Option(
+            names = "--zones",
+            paramLabel = "Z",
+            description = "Put node K in zone K mod Z. A zone is a failure domain.")
+    @Nullable
+    Integer zoneCount;
+
     @Option(names = "--node-build", paramLabel = "DIR", description = "The checkout or release that the nodes run.")
     private Path buildDirectory = Path.of(System.getProperty("stageflow.home", ".."));
 

@@ -50,18 +50,26 @@ final class HostLauncher implements NodeLauncher {
             restartNode(nodeId);
         }
         ClusterMonitor monitor = ClusterMonitor.open(directory.resolve("cluster.json"));
+        while (monitor.takeSample().statuses().size() < processes.size()) {
+            waitForNodes();
+        }
+        if (hostIndex == 0) {
+            Commands.runCommand(List.of(
+                    options.getExecutable(), "cluster", "create", "--config=" + directory.resolve("node-0.conf")));
+        }
         while (monitor.takeSample().statuses().stream()
                         .filter(ClusterMonitor.NodeStatus::ready)
                         .count()
                 < processes.size()) {
-            if (!processes.values().stream().allMatch(Process::isAlive)) {
-                throw new IOException("A node exited during its start");
-            }
-            if (hostIndex == 0) {
-                monitor.requestCreation();
-            }
-            Thread.sleep(500);
+            waitForNodes();
         }
+    }
+
+    private void waitForNodes() throws IOException, InterruptedException {
+        if (!processes.values().stream().allMatch(Process::isAlive)) {
+            throw new IOException("A node exited during its start");
+        }
+        Thread.sleep(500);
     }
 
     @Override
@@ -113,7 +121,8 @@ final class HostLauncher implements NodeLauncher {
                 "http.listen=" + getLoopbackAddress(nodeId, Service.HTTP)));
         for (int memberId = 0; memberId < options.getNodeCount(); memberId++) {
             lines.add("nodes." + memberId + "=" + options.hosts.get(memberId % options.hosts.size()) + ":"
-                    + getPort(memberId, Service.TRANSPORT));
+                    + getPort(memberId, Service.TRANSPORT)
+                    + (options.zoneCount == null ? "" : " zone-" + memberId % options.zoneCount));
         }
         if (options.userCount == null) {
             lines.addAll(List.of(

@@ -79,7 +79,11 @@ public final class LocalCluster implements AutoCloseable {
     public void declareLost(int nodeId) throws IOException {
         for (ClusterFile.Node node : findNodes(List.of(0))) {
             Commands.runCommand(List.of(
-                    options.getExecutable(), "node", "declare-lost", "--url=http://" + node.http(), "--id=" + nodeId));
+                    options.getExecutable(),
+                    "node",
+                    "declare-lost",
+                    "--config=" + node.dataDir() + ".conf",
+                    "--id=" + nodeId));
         }
         lostNodeIds.add(nodeId);
     }

@@ -11,16 +11,19 @@ import java.util.stream.Stream;
 record LoopbackLauncher(ClusterOptions options, List<String> settings, Path directory) implements NodeLauncher {
     @Override
     public void startNodes() throws IOException {
-        runClusterCommand(Stream.concat(
-                Stream.of(
-                        "start",
-                        "--nodes=" + options.getNodeCount(),
-                        "--base-port=" + options.basePort,
-                        "--heap-mib=" + options.heapMib),
-                Stream.concat(
-                        Stream.of("--cores-per-node=" + (int) Math.ceil(options.coresPerNode))
-                                .filter(_ -> options.pinsCpus || options.cgroup != null),
-                        settings.stream().map(setting -> "--set=" + setting))));
+        List<String> arguments = new ArrayList<>(List.of(
+                "start",
+                "--nodes=" + options.getNodeCount(),
+                "--base-port=" + options.basePort,
+                "--heap-mib=" + options.heapMib));
+        if (options.pinsCpus || options.cgroup != null) {
+            arguments.add("--cores-per-node=" + (int) Math.ceil(options.coresPerNode));
+        }
+        if (options.zoneCount != null) {
+            arguments.add("--zones=" + options.zoneCount);
+        }
+        settings.forEach(setting -> arguments.add("--set=" + setting));
+        runClusterCommand(arguments.stream());
     }
 
     @Override

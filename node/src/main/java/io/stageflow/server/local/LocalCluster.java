@@ -39,6 +39,7 @@ public final class LocalCluster {
      */
     public record StartOptions(
             @Nullable Integer nodeCount,
+            @Nullable Integer zoneCount,
             @Nullable Integer basePort,
             @Nullable Integer coresPerNode,
             @Nullable Integer heapMib,
@@ -195,6 +196,10 @@ public final class LocalCluster {
             throw new UserError("%s holds a cluster with --nodes %d --base-port %d; use those values or another --dir"
                     .formatted(directory, stored.nodeCount(), stored.basePort()));
         }
+        if (options.zoneCount() != null && !options.zoneCount().equals(stored.zoneCount())) {
+            throw new UserError(
+                    "%s holds a cluster with other zones; omit --zones or use another --dir".formatted(directory));
+        }
         Map<String, String> settings = new TreeMap<>(stored.settings());
         settings.putAll(options.settings());
         settings.values().removeIf(String::isEmpty);
@@ -206,6 +211,7 @@ public final class LocalCluster {
                 stored.clusterId(),
                 stored.password(),
                 nodeCount,
+                stored.zoneCount(),
                 stored.basePort(),
                 Objects.requireNonNullElse(options.coresPerNode(), stored.coresPerNode()),
                 Objects.requireNonNullElse(options.heapMib(), stored.heapMib()),
@@ -222,6 +228,11 @@ public final class LocalCluster {
                     "--nodes %d --base-port %d: a cluster needs at least 3 nodes, and 5 ports below 65536 for each"
                             .formatted(nodeCount, basePort));
         }
+        Integer zoneCount = options.zoneCount();
+        if (zoneCount != null && (zoneCount < Placement.COPYSET_SIZE || zoneCount > nodeCount)) {
+            throw new UserError("--nodes %d --zones %d: a cluster needs at least 3 zones, and a node in each"
+                    .formatted(nodeCount, zoneCount));
+        }
         if (basePort == 0) {
             // Below the ephemeral range, where outgoing connections could take the ports of a stopped node.
             basePort = new SplittableRandom()
@@ -236,6 +247,7 @@ public final class LocalCluster {
                 UUID.randomUUID().toString(),
                 UUID.randomUUID().toString(),
                 nodeCount,
+                zoneCount,
                 basePort,
                 coresPerNode,
                 DEFAULT_HEAP_MIB,

@@ -11,11 +11,13 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Properties;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What stays the same when a local cluster is reopened. Stored as {@code layout.json}, outside the nodes' data
  * directories.
  *
+ * @param zoneCount null if each node is a failure domain of its own
  * @param settings node settings that override the generated ones
  */
 public record LocalLayout(
@@ -23,6 +25,7 @@ public record LocalLayout(
         String clusterId,
         String password,
         int nodeCount,
+        @Nullable Integer zoneCount,
         int basePort,
         int coresPerNode,
         int heapMib,
@@ -90,7 +93,8 @@ public record LocalLayout(
             }
         }
         for (int memberId = 0; memberId < nodeCount; memberId++) {
-            properties.put("nodes." + memberId, getAddress(memberId, TRANSPORT) + " process-" + memberId);
+            String failureDomain = zoneCount == null ? "process-" + memberId : "zone-" + memberId % zoneCount;
+            properties.put("nodes." + memberId, getAddress(memberId, TRANSPORT) + " " + failureDomain);
         }
         properties.putAll(settings);
         StringWriter text = new StringWriter();

@@ -65,6 +65,13 @@ final class ClusterCommand {
             @Option(names = "--nodes", paramLabel = "N", description = "Number of nodes (default 5).") @Nullable
                     Integer nodeCount,
             @Option(
+                            names = "--zones",
+                            paramLabel = "Z",
+                            description =
+                                    "Put node K in the failure domain zone-(K mod Z) (default: one domain per node).")
+                    @Nullable
+                    Integer zoneCount,
+            @Option(
                             names = "--base-port",
                             paramLabel = "P",
                             description = "First of 5 ports per node (default 2525; 0 selects free ports).")
@@ -100,7 +107,7 @@ final class ClusterCommand {
         }
         LocalCluster localCluster = new LocalCluster(option.directory);
         ClusterFile cluster = localCluster.start(
-                new LocalCluster.StartOptions(nodeCount, basePort, coresPerNode, heapMib, allSettings));
+                new LocalCluster.StartOptions(nodeCount, zoneCount, basePort, coresPerNode, heapMib, allSettings));
         ClusterFile.Node first = cluster.nodes().getFirst();
         if (!localCluster.isMailCluster()) {
             System.out.printf(
