@@ -116,6 +116,9 @@ public final class BenchMain implements Callable<Integer> {
         if (clusterFile == null) {
             return runOnLocalCluster(mix);
         }
+        if (loadOptions.printsTimeTable()) {
+            throw new IOException("--time-table samples the processes that the benchmark starts: omit --cluster");
+        }
         try (BenchRun run = new BenchRun(
                 scenarios, null, ClusterMonitor.open(clusterFile), new GeneratorGroup(), mix, loadOptions)) {
             return publishReport(Scenario.runScenarios(scenarios, run));

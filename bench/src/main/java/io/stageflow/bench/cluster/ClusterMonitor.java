@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.DoubleBinaryOperator;
+import java.util.stream.DoubleStream;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -31,7 +32,15 @@ public record ClusterMonitor(ClusterFile cluster) {
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
 
     /** The answer of one node to {@code GET /status}. */
-    public record NodeStatus(boolean ready, double cpuSeconds, Map<String, Double> metrics) {}
+    public record NodeStatus(boolean ready, double cpuSeconds, Map<String, Double> metrics) {
+        /** Returns the value for each set of labels. */
+        DoubleStream streamMetric(String name) {
+            return metrics.entrySet().stream()
+                    .filter(entry ->
+                            entry.getKey().equals(name) || entry.getKey().startsWith(name + "{"))
+                    .mapToDouble(Map.Entry::getValue);
+        }
+    }
 
     /** The statuses of the nodes that answered at one time. */
     public record Sample(long timeNanos, List<NodeStatus> statuses) {
@@ -50,10 +59,7 @@ public record ClusterMonitor(ClusterFile cluster) {
 
         private double reduceMetric(String name, DoubleBinaryOperator operator) {
             return statuses.stream()
-                    .flatMap(status -> status.metrics().entrySet().stream())
-                    .filter(entry ->
-                            entry.getKey().equals(name) || entry.getKey().startsWith(name + "{"))
-                    .mapToDouble(Map.Entry::getValue)
+                    .flatMapToDouble(status -> status.streamMetric(name))
                     .reduce(operator)
                     .orElseThrow(() -> new IllegalStateException("No node reports metric=" + name));
         }
@@ -86,17 +92,6 @@ public record ClusterMonitor(ClusterFile cluster) {
                         "raft_replicas{phase=probing}",
                         "raft_replicas{phase=without_leader}",
                         "raft_replicas{phase=catching_up}"));
-    }
-
-    /** Asks the first node once to create the cluster. That has no effect until all founders answer. */
-    void requestCreation() {
-        try {
-            HttpURLConnection connection = openConnection(cluster.nodes().getFirst(), "/cluster/create");
-            connection.setRequestMethod("POST");
-            connection.getInputStream().close();
-        } catch (IOException _) {
-            // The caller repeats the request until the nodes are ready.
-        }
     }
 
     public List<Integer> fetchFirstCopyset() throws IOException {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,14 @@ public final class CpuAllowance {
     private final LocalCluster cluster;
     private final ClusterOptions options;
     private final @Nullable CpuQuotas quotas;
-    private final List<String> allowedCpus = ProcFiles.listAllowedCpus();
+    private final List<String> allowedCpus =
+            ProcFiles.listAllowedCpus(ProcessHandle.current().pid());
     private final int hostCount;
     private final int nodeCpuCount;
     /** Empty unless the compilers are exempt from the limits. */
     private final Map<Integer, CompilerSample> compilerSamplesByNodeId = new HashMap<>();
+
+    private final Map<Integer, Double> limitsByNodeId = new ConcurrentHashMap<>();
 
     private boolean isApplied;
 
@@ -60,6 +64,11 @@ public final class CpuAllowance {
                 : Double.NaN;
     }
 
+    /** Returns the cores that a node may use now. Without a limit, that is an equal share of the CPUs. Thread-safe. */
+    public double getCurrentCores(int nodeId) {
+        return limitsByNodeId.getOrDefault(nodeId, (double) allowedCpus.size() * hostCount / options.getNodeCount());
+    }
+
     public void applyLimits() throws IOException {
         isApplied = true;
         compilerSamplesByNodeId.clear();
@@ -72,6 +81,7 @@ public final class CpuAllowance {
     /** Gives every node all CPUs again, for work that is not measured. */
     public void removeLimits() throws IOException {
         isApplied = false;
+        limitsByNodeId.clear();
         compilerSamplesByNodeId.clear();
         for (ClusterFile.Node node : cluster.listNodes()) {
             pinProcess(node.pid(), allowedCpus);
@@ -141,7 +151,11 @@ public final class CpuAllowance {
             pinProcess(node.pid(), allowedCpus.subList((int) (index * options.coresPerNode), (int)
                     Math.ceil((index + 1) * options.coresPerNode)));
         }
-        setQuota(node, options.coresPerNode * getNodeSpeed(node.id()) * speed);
+        double coreCount = options.coresPerNode * getNodeSpeed(node.id()) * speed;
+        setQuota(node, coreCount);
+        if (hasQuotas() || options.pinsCpus) {
+            limitsByNodeId.put(node.id(), coreCount);
+        }
     }
 
     private void setQuota(ClusterFile.Node node, double coreCount) throws IOException {

@@ -1,6 +1,7 @@
 package io.stageflow.bench.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,14 +12,22 @@ import java.util.stream.Stream;
 
 /** Reads {@code /proc} for this process and for the nodes of a cluster on this machine. */
 public record ProcFiles(List<ClusterFile.Node> nodes) {
-    static List<String> listAllowedCpus() throws IOException {
-        String mask =
-                Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1");
+    public static List<String> listAllowedCpus(long pid) throws IOException {
+        String mask = Files.readString(Path.of("/proc/" + pid + "/status"))
+                .replaceAll("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1");
         BigInteger bits = new BigInteger(mask.replace(",", ""), 16);
         return IntStream.range(0, bits.bitLength())
                 .filter(bits::testBit)
                 .mapToObj(String::valueOf)
                 .toList();
+    }
+
+    public static List<Path> listThreads(Path process) throws IOException {
+        try (Stream<Path> threads = Files.list(process.resolve("task"))) {
+            return threads.toList();
+        } catch (UncheckedIOException processEnded) {
+            throw processEnded.getCause();
+        }
     }
 
     /** Returns the CPU time of the nodes' JIT compiler threads that are still alive. */
@@ -34,9 +43,9 @@ public record ProcFiles(List<ClusterFile.Node> nodes) {
     List<Path> listCompilerThreads() throws IOException {
         List<Path> compilerThreads = new ArrayList<>();
         for (ClusterFile.Node node : nodes) {
-            try (Stream<Path> threads = Files.list(Path.of("/proc/" + node.pid() + "/task"))) {
-                threads.filter(ProcFiles::isCompilerThread).forEach(compilerThreads::add);
-            }
+            listThreads(Path.of("/proc/" + node.pid())).stream()
+                    .filter(ProcFiles::isCompilerThread)
+                    .forEach(compilerThreads::add);
         }
         return compilerThreads;
     }

@@ -3,12 +3,20 @@ package io.stageflow.bench.cluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
-/** Keeps the last status of each node, so that a paused or slow node does not delay a sample. Thread-safe. */
+/**
+ * Keeps the last status of each node, so that a paused or slow node does not delay a sample, and all its reports of
+ * backlogs. Thread-safe.
+ */
 public final class StatusPoller implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
+    private record Series(int nodeId, Backlog backlog) {}
+
+    private final Map<Series, Queue<Backlog.Reading>> readings = new ConcurrentHashMap<>();
     private final Map<Integer, ClusterMonitor.NodeStatus> statuses = new ConcurrentHashMap<>();
     private final List<Thread> threads;
 
@@ -23,13 +31,27 @@ public final class StatusPoller implements AutoCloseable {
         return new ClusterMonitor.Sample(System.nanoTime(), List.copyOf(statuses.values()));
     }
 
+    public List<Backlog.Reading> listReadings(int nodeId, Backlog backlog) {
+        return List.copyOf(getReadings(nodeId, backlog));
+    }
+
     @Override
     public void close() {
         threads.forEach(Thread::interrupt);
     }
 
     private void updateStatus(ClusterFile.Node node) {
-        ClusterMonitor.fetchStatus(node).ifPresent(status -> statuses.put(node.id(), status));
+        double epochSeconds = System.currentTimeMillis() / 1e3;
+        ClusterMonitor.fetchStatus(node).ifPresent(status -> {
+            statuses.put(node.id(), status);
+            for (Backlog backlog : Backlog.values()) {
+                getReadings(node.id(), backlog).add(backlog.createReading(epochSeconds, status));
+            }
+        });
+    }
+
+    private Queue<Backlog.Reading> getReadings(int nodeId, Backlog backlog) {
+        return readings.computeIfAbsent(new Series(nodeId, backlog), _ -> new ConcurrentLinkedQueue<>());
     }
 
     private void pollNode(ClusterFile.Node node) {

@@ -112,6 +112,11 @@ public final class LoadGenerator implements AutoCloseable {
         faultyNodeIds = Set.copyOf(nodeIds);
     }
 
+    /** Returns no node once the generator is closed. */
+    public Set<Integer> getFaultyNodeIds() {
+        return isStopped ? Set.of() : faultyNodeIds;
+    }
+
     /** Replaces the traffic's recipients. Call it before the load starts. */
     public void setRecipientSource(RecipientSource source) {
         recipientSource = source;

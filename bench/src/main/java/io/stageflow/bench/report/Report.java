@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /**
  * The outcome of a scenario.
  *
+ * @param summary the lines that precede the verdict
  * @param failures the broken promises
  * @param invalidReasons the reasons for which the run is invalid
  */
@@ -22,6 +23,7 @@ public record Report(
         String scenario,
         List<Integer> monitoredNodeIds,
         Map<String, Object> figures,
+        List<String> summary,
         List<String> failures,
         List<String> invalidReasons,
         List<TimelinePoint> timeline,
@@ -34,6 +36,7 @@ public record Report(
                 scenario,
                 monitoredNodeIds,
                 new LinkedHashMap<>(),
+                new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),
@@ -78,7 +81,7 @@ public record Report(
                                 failures.stream().map(failure -> "FAILED: " + failure + "\n"),
                                 invalidReasons.stream().map(reason -> "INVALID: " + reason + "\n"))
                         .collect(Collectors.joining());
-        return verdict + formatFigures();
+        return summary.stream().map(line -> line + "\n").collect(Collectors.joining()) + verdict + formatFigures();
     }
 
     public String formatFigures() {

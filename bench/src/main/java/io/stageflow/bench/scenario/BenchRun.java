@@ -7,6 +7,7 @@ import io.stageflow.bench.cluster.GeneratorGroup;
 import io.stageflow.bench.cluster.LocalCluster;
 import io.stageflow.bench.cluster.NodeFaults;
 import io.stageflow.bench.cluster.ProcFiles;
+import io.stageflow.bench.cluster.StatusPoller;
 import io.stageflow.bench.history.History;
 import io.stageflow.bench.history.HistoryChecker;
 import io.stageflow.bench.history.MailboxVerifier;
@@ -18,6 +19,9 @@ import io.stageflow.bench.load.Traffic;
 import io.stageflow.bench.mix.MessageMix;
 import io.stageflow.bench.mix.Recipients;
 import io.stageflow.bench.report.Report;
+import io.stageflow.bench.timetable.MeasuredPhase;
+import io.stageflow.bench.timetable.PhaseAnalyzer;
+import io.stageflow.bench.timetable.UsageSampler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +30,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +40,14 @@ import org.jspecify.annotations.Nullable;
  * those of the whole {@link GeneratorGroup}.
  */
 public final class BenchRun implements AutoCloseable {
+    static final String POSTPONED_FIGURE = ".postponed_core_seconds";
+
     private static final double MODERATE_RATE_PER_NODE = 40;
     /** With less free space, nodes may have refused mail. */
     private static final double MIN_FREE_DISK_BYTES = 2e9;
+
+    /** A new leader reports a backlog until it has polled the members, which takes at most this long. */
+    private static final Duration MAX_CONFIRMATION_DURATION = Duration.ofSeconds(3);
 
     /** Runs while a phase is observed, and ends it by returning. */
     interface Activity {
@@ -50,14 +60,21 @@ public final class BenchRun implements AutoCloseable {
     final Traffic traffic;
     final History history;
     final Report report;
+    final StatusPoller poller;
     /** Measurements that would disturb the second peak, and therefore follow it. */
     final List<Activity> finalMeasurements = new ArrayList<>();
 
     PeakSearch.@Nullable Measurement firstPeak;
+
+    @Nullable
+    Long overloadEndEpochSecond;
+
     private final Map<String, Integer> useCountsByName = new HashMap<>();
     private final List<PhaseReport> reportedPhases = new ArrayList<>();
     private final @Nullable LocalCluster localCluster;
     private final PhaseObserver observer;
+    private final @Nullable UsageSampler sampler;
+    private final Map<String, Set<Integer>> faultyNodeIdsByPhase = new HashMap<>();
     private final List<LoadGenerator> generators = new ArrayList<>();
     private final SplittableRandom random;
 
@@ -84,7 +101,9 @@ public final class BenchRun implements AutoCloseable {
                 (System.currentTimeMillis() << 16) + options.generatorIndex, Math.max(1, options.mailboxCheckInterval));
         this.report = Report.createEmpty(
                 scenarios.stream().map(Scenario::toString).collect(Collectors.joining(",")), listNodeIds());
-        this.observer = new PhaseObserver(monitor.cluster(), options.secondsPerLine);
+        this.poller = new StatusPoller(monitor.cluster());
+        this.observer = new PhaseObserver(poller, options.secondsPerLine);
+        this.sampler = localCluster != null && options.printsTimeTable ? new UsageSampler(localCluster) : null;
         this.random = new SplittableRandom((options.seed << 16) + options.generatorIndex);
     }
 
@@ -131,7 +150,17 @@ public final class BenchRun implements AutoCloseable {
      * Waits until all mail is delivered and indexed, and returns the CPU time of the nodes at the end of their parts.
      */
     double waitUntilDrained() throws IOException, InterruptedException {
-        return group.reduceNumbers(monitor.waitUntilDrained().sumCpuSeconds(), Double::sum);
+        double cpuSeconds = monitor.waitUntilDrained().sumCpuSeconds();
+        // A backlog follows its partition's leader, also to a machine that has finished waiting.
+        for (boolean hasMoved = group.getSize() > 1; hasMoved; ) {
+            group.awaitMembers();
+            long startNanos = System.nanoTime();
+            ClusterMonitor.Sample sample = monitor.waitUntilDrained();
+            boolean hadBacklog = sample.timeNanos() - startNanos > MAX_CONFIRMATION_DURATION.toNanos();
+            cpuSeconds = hadBacklog ? sample.sumCpuSeconds() : cpuSeconds;
+            hasMoved = group.reduceNumbers(hadBacklog ? 1 : 0, Math::max) > 0;
+        }
+        return group.reduceNumbers(cpuSeconds, Double::sum);
     }
 
     void waitUntilStartTime() throws InterruptedException {
@@ -208,6 +237,11 @@ public final class BenchRun implements AutoCloseable {
     Phase reportPhase(Phase observed, PhaseReport.GoodputRule rule) {
         Phase phase = new Phase(createUniqueName(observed.name()), observed.points(), observed.totals());
         reportedPhases.add(new PhaseReport(phase, phase.getTotal(), rule));
+        faultyNodeIdsByPhase.put(
+                phase.name(),
+                generators.stream()
+                        .flatMap(generator -> generator.getFaultyNodeIds().stream())
+                        .collect(Collectors.toSet()));
         Report preliminary = Report.createEmpty(report.scenario(), List.of());
         reportedPhases.getLast().addFigures(preliminary);
         preliminary.formatFigures().lines().forEach(BenchRun::printPreliminaryFigure);
@@ -235,16 +269,35 @@ public final class BenchRun implements AutoCloseable {
         List<LoadStatistics.DeliverySample> samples = generators.stream()
                 .flatMap(generator -> generator.getStatistics().listDeliverySamples().stream())
                 .toList();
-        List<PhaseReport> phases = new ArrayList<>();
-        for (PhaseReport entry : reportedPhases) {
+        for (int index = 0; index < reportedPhases.size(); index++) {
+            PhaseReport entry = reportedPhases.get(index);
             Interval deliveries = entry.phase().selectDeliveries(samples);
-            phases.add(entry.withDeliveries(new Phase("deliveries", List.of(), List.of(deliveries))
+            PhaseReport complete = entry.withDeliveries(new Phase("deliveries", List.of(), List.of(deliveries))
                     .mergeOverGroup(group)
-                    .getTotal()));
-            report.totalsByPhase()
-                    .put(entry.phase().name(), phases.getLast().total().encode());
+                    .getTotal());
+            reportedPhases.set(index, complete);
+            report.totalsByPhase().put(entry.phase().name(), complete.total().encode());
         }
-        PhaseReport.reportPhases(phases, report);
+        PhaseReport.reportPhases(reportedPhases, report);
+    }
+
+    /** Does nothing without {@code --time-table}. Call it after {@link #finishReport} and the last drain. */
+    void addTimeTable() throws IOException, InterruptedException {
+        if (sampler != null && !reportedPhases.isEmpty()) {
+            List<Integer> localNodeIds =
+                    monitor.cluster().nodes().stream().map(ClusterFile.Node::id).toList();
+            List<MeasuredPhase> phases = reportedPhases.stream()
+                    .map(entry -> new MeasuredPhase(
+                            entry.phase().name(),
+                            entry.phase().getStartEpochSecond(),
+                            entry.phase().getEndEpochSecond(),
+                            entry.total(),
+                            faultyNodeIdsByPhase.getOrDefault(entry.phase().name(), Set.of()),
+                            (Double)
+                                    report.figures().getOrDefault(entry.phase().name() + POSTPONED_FIGURE, Double.NaN)))
+                    .toList();
+            report.summary().addAll(0, new PhaseAnalyzer(group, localNodeIds, poller, sampler).createTable(phases));
+        }
     }
 
     private void requireAllGenerators() throws IOException {
@@ -284,6 +337,9 @@ public final class BenchRun implements AutoCloseable {
 
     @Override
     public void close() {
-        observer.close();
+        poller.close();
+        if (sampler != null) {
+            sampler.close();
+        }
     }
 }

@@ -58,7 +58,7 @@ final class CarabaoDayScenario {
                     run.observePhase("storm_with_kill", killAndRestart, inbound, spam),
                     PhaseReport.GoodputRule.forOverload(ownShare - 1.0 / nodeCount));
             spam.setRate(0);
-            OverloadScenarios.observeRecovery(run, inbound);
+            IndexRecovery.observeRecovery(run, inbound);
         }
     }
 }

@@ -123,6 +123,15 @@ public final class LoadOptions {
     @Option(names = "--check-one-in", paramLabel = "N", description = "Read back only one mailbox in N.")
     int mailboxCheckInterval = 1;
 
+    @Option(
+            names = "--time-table",
+            description = "Sample the nodes' threads, and print where the time of each phase went.")
+    boolean printsTimeTable;
+
+    public boolean printsTimeTable() {
+        return printsTimeTable;
+    }
+
     public int getGeneratorIndex() {
         return generatorIndex;
     }

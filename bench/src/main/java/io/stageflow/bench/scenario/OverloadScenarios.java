@@ -6,14 +6,11 @@ import io.stageflow.bench.mix.InboundMix;
 import io.stageflow.bench.mix.Recipients;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Scenarios that change the load and inject no fault, so they run against any cluster. */
 final class OverloadScenarios {
     private static final Duration NORMAL_DURATION = Duration.ofSeconds(10);
-    private static final Duration RECOVERY_STEP_DURATION = Duration.ofSeconds(5);
-    private static final Duration MAX_INDEXING_DURATION = Duration.ofMinutes(5);
 
     private OverloadScenarios() {}
 
@@ -51,28 +48,8 @@ final class OverloadScenarios {
                     run.reportPhase(run.observePhase("after_" + cycle, duration, generator));
                 }
             }
-            observeRecovery(run, generator);
+            IndexRecovery.observeRecovery(run, generator);
         }
-    }
-
-    /** Observes the ordinary load that follows an overload, until all mail of the overload is indexed. */
-    static Phase observeRecovery(BenchRun run, LoadGenerator generator) throws IOException, InterruptedException {
-        List<Phase> steps = new ArrayList<>(List.of(run.observePhase("recovery", NORMAL_DURATION, generator)));
-        Phase recovery = steps.getFirst();
-        while (hasOlderBacklog(recovery) && recovery.getTotal().seconds() < MAX_INDEXING_DURATION.toSeconds() - 1) {
-            steps.add(run.observePhase("recovery", RECOVERY_STEP_DURATION, generator));
-            recovery = Phase.concatenate(steps);
-        }
-        run.addFigure(
-                run.reportPhase(recovery).name() + ".seconds",
-                recovery.getTotal().seconds());
-        run.requireThat(!hasOlderBacklog(recovery), "Indexing is incomplete 5 minutes after the overload");
-        return recovery;
-    }
-
-    private static boolean hasOlderBacklog(Phase phase) {
-        return phase.points().getLast().oldestUnindexedSeconds()
-                > phase.getTotal().seconds();
     }
 
     static void runStorm(BenchRun run, Duration duration) throws IOException, InterruptedException {
@@ -112,7 +89,7 @@ final class OverloadScenarios {
             run.reportPhase(run.observePhase(name, duration, ordinary, excess), rule);
         }
         try (LoadGenerator generator = run.startLoad(run.traffic, peak / 2)) {
-            observeRecovery(run, generator);
+            IndexRecovery.observeRecovery(run, generator);
         }
     }
 

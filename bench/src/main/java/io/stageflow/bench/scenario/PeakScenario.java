@@ -46,7 +46,7 @@ final class PeakScenario {
         PeakSearch.warmUpNodes(run);
         PeakSearch.Measurement peak = run.options.assumedPeak == null
                 ? PeakSearch.measurePeak(run, "first_peak", PeakSearch.estimatePeak(run), MEASUREMENT_DURATION)
-                : new PeakSearch.Measurement(run.options.assumedPeak, Double.NaN);
+                : new PeakSearch.Measurement(run.options.assumedPeak, run.getAllottedCores() / run.options.assumedPeak);
         run.report.requireValid(run.options.assumedPeak == null, ASSUMED_PEAK_REASON);
         restoreTimeline(run, timeline);
         run.firstPeak = peak;

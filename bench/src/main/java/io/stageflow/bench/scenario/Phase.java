@@ -92,6 +92,14 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
         return points.stream().mapToDouble(value).max().orElseThrow();
     }
 
+    long getStartEpochSecond() {
+        return points.getFirst().epochSecond() - 1;
+    }
+
+    long getEndEpochSecond() {
+        return points.getLast().epochSecond();
+    }
+
     Interval getTotal() {
         return Interval.combine(totals, totals.getFirst().seconds());
     }
@@ -106,8 +114,8 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
 
     /** Returns only the delivery latencies of the messages accepted in this phase, which may arrive after it. */
     Interval selectDeliveries(List<LoadStatistics.DeliverySample> samples) {
-        long startMillis = 1_000 * (points.getFirst().epochSecond() - 1);
-        long endMillis = 1_000 * points.getLast().epochSecond();
+        long startMillis = 1_000 * getStartEpochSecond();
+        long endMillis = 1_000 * getEndEpochSecond();
         return Interval.fromDeliveries(samples.stream()
                 .filter(sample ->
                         sample.acceptedEpochMillis() >= startMillis && sample.acceptedEpochMillis() < endMillis)

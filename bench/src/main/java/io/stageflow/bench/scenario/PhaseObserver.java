@@ -1,6 +1,5 @@
 package io.stageflow.bench.scenario;
 
-import io.stageflow.bench.cluster.ClusterFile;
 import io.stageflow.bench.cluster.ClusterMonitor;
 import io.stageflow.bench.cluster.ClusterMonitor.Sample;
 import io.stageflow.bench.cluster.StatusPoller;
@@ -21,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Samples this process's generators and nodes once a second. */
-final class PhaseObserver implements AutoCloseable {
+final class PhaseObserver {
     private final StatusPoller poller;
     private final int secondsPerLine;
     private long pointCount;
@@ -29,15 +28,10 @@ final class PhaseObserver implements AutoCloseable {
     private @Nullable LoadGenerator previousGenerator;
     private double generatorCpuSeconds;
 
-    PhaseObserver(ClusterFile cluster, int secondsPerLine) {
-        this.poller = new StatusPoller(cluster);
+    PhaseObserver(StatusPoller poller, int secondsPerLine) {
+        this.poller = poller;
         this.previous = poller.getLatestSample();
         this.secondsPerLine = Math.max(1, secondsPerLine);
-    }
-
-    @Override
-    public void close() {
-        poller.close();
     }
 
     /** Prints and records one timeline point per second until {@code activity} ends. */

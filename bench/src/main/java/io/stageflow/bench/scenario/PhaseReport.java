@@ -17,6 +17,7 @@ import java.util.stream.Gatherers;
 record PhaseReport(Phase phase, Interval total, GoodputRule rule) {
     static final double MAX_DELIVERY_P99_MILLIS = 30_000;
     private static final double MAX_UNDELIVERED_SECONDS = 30;
+    private static final double MAX_IMAP_P99_MILLIS = 500;
     private static final int OVERDUE_POINT_COUNT = 5;
     private static final double MAX_UNANSWERED_SHARE = 1e-4;
     private static final int SECONDS_PER_MINUTE = 60;
@@ -45,6 +46,7 @@ record PhaseReport(Phase phase, Interval total, GoodputRule rule) {
                 entry.total.isValid(), "The generator could not offer the load of phase=" + entry.phase.name()));
         for (PhaseReport entry : phases) {
             entry.addFigures(report);
+            report.summary().add(entry.formatSummary());
             entry.checkReplies(report);
             if (report.invalidReasons().isEmpty() && report.figures().get(Report.PEAK_FIGURE) instanceof Double peak) {
                 entry.checkGoodput(report, peak);
@@ -52,7 +54,27 @@ record PhaseReport(Phase phase, Interval total, GoodputRule rule) {
         }
     }
 
+    private String formatSummary() {
+        double unansweredShare = computeFaultyUnansweredShare();
+        return String.format(
+                        Locale.ROOT,
+                        "%s: goodput %.0f/s; oldest undelivered message %.1f s; IMAP p99 %.0f ms",
+                        phase.name(),
+                        phase.getGoodput(),
+                        phase.findMax(TimelinePoint::oldestUndeliveredSeconds),
+                        total.getLatency(Latency.IMAP_COMMAND).p99Millis())
+                + (Double.isFinite(unansweredShare)
+                        ? String.format(
+                                Locale.ROOT,
+                                "; attempts on slow or faulty nodes without a reply %.2f%%",
+                                100 * unansweredShare)
+                        : "");
+    }
+
     private void checkReplies(Report report) {
+        report.requireThat(
+                total.getLatency(Latency.IMAP_COMMAND).p99Millis() <= MAX_IMAP_P99_MILLIS,
+                "IMAP p99 on healthy nodes exceeds 500 ms in phase=" + phase.name());
         report.requireThat(
                 total.getLatency(Latency.DELIVERY).p99Millis() <= MAX_DELIVERY_P99_MILLIS,
                 "Delivery p99 exceeds 30 s in phase=" + phase.name());
@@ -103,6 +125,16 @@ record PhaseReport(Phase phase, Interval total, GoodputRule rule) {
         return (double) (total.getCount(Counter.HEALTHY_ANSWERED) + total.getCount(Counter.HEALTHY_UNANSWERED));
     }
 
+    /** Returns NaN if no node had a fault. */
+    private double computeFaultyUnansweredShare() {
+        long unansweredCount = total.getCount(Counter.UNANSWERED);
+        return (unansweredCount - total.getCount(Counter.HEALTHY_UNANSWERED))
+                / (total.getCount(Counter.ACCEPTED)
+                        + total.getCount(Counter.REFUSED)
+                        + unansweredCount
+                        - countHealthyAttempts());
+    }
+
     void addFigures(Report report) {
         Map<String, Double> numbers = new LinkedHashMap<>();
         double goodput = phase.getGoodput();
@@ -135,15 +167,8 @@ record PhaseReport(Phase phase, Interval total, GoodputRule rule) {
                     "ordinary_legitimate_accepted_at_first_attempt",
                     phase.totals().getFirst().getRatio(Counter.FIRST_ATTEMPTS_ACCEPTED, Counter.FIRST_ATTEMPTS));
         }
-        long unansweredCount = total.getCount(Counter.UNANSWERED);
         numbers.put("healthy_unanswered_share", total.getCount(Counter.HEALTHY_UNANSWERED) / countHealthyAttempts());
-        numbers.put(
-                "faulty_unanswered_share",
-                (unansweredCount - total.getCount(Counter.HEALTHY_UNANSWERED))
-                        / (total.getCount(Counter.ACCEPTED)
-                                + total.getCount(Counter.REFUSED)
-                                + unansweredCount
-                                - countHealthyAttempts()));
+        numbers.put("faulty_unanswered_share", computeFaultyUnansweredShare());
         List<Boolean> areSecondsNearMean = phase.points().stream()
                 .map(point -> Math.abs(point.accepted() - goodput) <= 0.1 * goodput)
                 .toList();

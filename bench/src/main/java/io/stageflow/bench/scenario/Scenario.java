@@ -108,6 +108,8 @@ public enum Scenario {
                 this == LOAD ? 1 : run.monitor.cluster().nodes().size() - (this == REPAIR ? 1 : 0),
                 ClusterMonitor.BACKLOGS);
         run.group.awaitMembers();
+        IndexRecovery.checkLateReadings(run);
+        run.addTimeTable();
         int failureCount = run.report.failures().size();
         run.verifyMailboxes(searchInterval);
         boolean isDeliveryLate =

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 
@@ -50,7 +51,7 @@ final class SlowNodeScenarios {
                         PhaseReport.GoodputRule.forStragglers(ownShare, duration));
             }
             generator.setOrdinaryRate(peak.messagesPerSecond() / 2);
-            OverloadScenarios.observeRecovery(run, generator);
+            IndexRecovery.observeRecovery(run, generator);
         }
     }
 
@@ -69,7 +70,7 @@ final class SlowNodeScenarios {
                     PhaseReport.GoodputRule.forOverload(
                             reportOwnShare(run, "bad_day", slowNodeIds, getSlowSpeed(run))));
             generator.setRate(peak.messagesPerSecond() / 2);
-            recovery = OverloadScenarios.observeRecovery(run, generator);
+            recovery = IndexRecovery.observeRecovery(run, generator);
         }
         run.finalMeasurements.add(() -> reportGoodputPerCore(run, phase, computeDrainSecondsPerItem(recovery, peak)));
     }
@@ -94,10 +95,17 @@ final class SlowNodeScenarios {
         double postponedSeconds = Math.max(0, computeBacklogGrowth(phase)) * drainSecondsPerItem
                 + messageCount * PostponedWrites.measureSecondsPerMessage(run);
         double goodputPerCore = messageCount / (run.getAllottedCores() * total.seconds() + postponedSeconds);
-        run.addFigure("bad_day.postponed_core_seconds", postponedSeconds);
-        run.addFigure(
-                Scenario.BAD_DAY_FIGURE,
-                goodputPerCore * (1 - total.getRatio(Counter.ACCEPTED_SPAM, Counter.ACCEPTED)));
+        run.addFigure(phase.name() + BenchRun.POSTPONED_FIGURE, postponedSeconds);
+        double legitimatePerCore = goodputPerCore * (1 - total.getRatio(Counter.ACCEPTED_SPAM, Counter.ACCEPTED));
+        run.addFigure("bad_day.legitimate_per_core_before_verdict", legitimatePerCore);
+        run.report
+                .summary()
+                .add(String.format(
+                        Locale.ROOT,
+                        "%s: %.0f legitimate messages/s per core, before the verdict",
+                        phase.name(),
+                        legitimatePerCore));
+        run.addFigure(Scenario.BAD_DAY_FIGURE, legitimatePerCore);
         run.addFigure(Scenario.BAD_DAY_FIGURE + "_with_spam", goodputPerCore);
     }
 

@@ -6,6 +6,7 @@ import io.stageflow.bench.load.LoadStatistics;
 import io.stageflow.bench.load.LoadStatistics.Counter;
 import io.stageflow.bench.load.LoadStatistics.DeliverySample;
 import io.stageflow.bench.load.LoadStatistics.Interval;
+import io.stageflow.bench.load.LoadStatistics.Latency;
 import io.stageflow.bench.report.Report;
 import io.stageflow.bench.report.TimelinePoint;
 import io.stageflow.bench.report.Verdict;
@@ -14,8 +15,10 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +67,25 @@ class PhaseReportTest {
     void limitsUnansweredAttemptsOnHealthyNodes(long unansweredCount, Verdict expected) {
         counts.put(Counter.HEALTHY_UNANSWERED, unansweredCount);
         assertThat(computeVerdict(createReport(_ -> 1_000, GoodputRule.NONE))).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"490, PASSED", "510, FAILED"})
+    void limitsTheLatencyOfImapCommands(long latencyMillis, Verdict expected) {
+        PhaseReport entry = createReport(_ -> 1_000, GoodputRule.NONE);
+        Histogram micros = Objects.requireNonNull(entry.total().latencies().get(Latency.IMAP_COMMAND));
+        micros.recordValueWithCount(1_000, 98);
+        micros.recordValueWithCount(1_000 * latencyMillis, 2);
+        assertThat(computeVerdict(entry)).isEqualTo(expected);
+    }
+
+    @Test
+    void printsTheOldestMessageAndUnansweredAttemptsBeforeAFailure() {
+        oldestSecondsBySecond = _ -> 49;
+        counts.putAll(Map.of(Counter.REFUSED, 3_000_032L, Counter.UNANSWERED, 68L));
+        assertThat(computeVerdict(createReport(_ -> 1_000, GoodputRule.NONE))).isEqualTo(Verdict.FAILED);
+        assertThat(report.formatText())
+                .containsSubsequence("oldest undelivered message 49.0 s", "without a reply 68.00%", "FAILED");
     }
 
     @Test
