@@ -112,6 +112,9 @@ public final class BenchMain implements Callable<Integer> {
         for (Scenario scenario : scenarios) {
             checkScenario(scenario);
         }
+        if (scenarios.contains(Scenario.ZONE_OUTAGE)) {
+            clusterOptions.setDefaultZoneCount(3);
+        }
         MessageMix mix = createMix();
         if (clusterFile == null) {
             return runOnLocalCluster(mix);

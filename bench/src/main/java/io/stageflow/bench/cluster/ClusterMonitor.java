@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.DoubleBinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -46,6 +47,10 @@ public record ClusterMonitor(ClusterFile cluster) {
     public record Sample(long timeNanos, List<NodeStatus> statuses) {
         public double sumCpuSeconds() {
             return statuses.stream().mapToDouble(NodeStatus::cpuSeconds).sum();
+        }
+
+        long countReadyNodes() {
+            return statuses.stream().filter(NodeStatus::ready).count();
         }
 
         /** Sums over nodes and labels. A metric that no node has is an error, never 0. */
@@ -103,21 +108,28 @@ public record ClusterMonitor(ClusterFile cluster) {
      * the second.
      */
     public Sample waitUntilZero(int nodeCount, List<String> metricNames) throws IOException, InterruptedException {
+        return waitUntil(
+                sample -> sample.statuses().size() >= nodeCount
+                        && metricNames.stream().allMatch(name -> sample.sumMetric(name) == 0),
+                "metrics=%s did not reach 0 on nodeCount=%d".formatted(metricNames, nodeCount));
+    }
+
+    public void waitUntilReady() throws IOException, InterruptedException {
+        waitUntil(sample -> sample.countReadyNodes() == cluster.nodes().size(), "Not all nodes became ready");
+    }
+
+    private Sample waitUntil(Predicate<Sample> condition, String failure) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
-        int zeroCount = 0;
+        int matchCount = 0;
         while (System.nanoTime() < deadlineNanos) {
             Sample sample = takeSample();
-            zeroCount = sample.statuses().size() >= nodeCount
-                            && metricNames.stream().allMatch(name -> sample.sumMetric(name) == 0)
-                    ? zeroCount + 1
-                    : 0;
-            if (zeroCount == 2) {
+            matchCount = condition.test(sample) ? matchCount + 1 : 0;
+            if (matchCount == 2) {
                 return sample;
             }
             Thread.sleep(POLL_INTERVAL);
         }
-        throw new IOException("metrics=%s did not reach 0 on nodeCount=%d within timeout=%s"
-                .formatted(metricNames, nodeCount, DRAIN_TIMEOUT));
+        throw new IOException(failure + " within timeout=" + DRAIN_TIMEOUT);
     }
 
     static Optional<NodeStatus> fetchStatus(ClusterFile.Node node) {

@@ -84,6 +84,10 @@ public final class ClusterOptions {
         return Objects.requireNonNullElse(nodeCount, hosts.isEmpty() ? 5 : hosts.size());
     }
 
+    public void setDefaultZoneCount(int count) {
+        zoneCount = Objects.requireNonNullElse(zoneCount, count);
+    }
+
     public boolean hasHosts() {
         return !hosts.isEmpty();
     }

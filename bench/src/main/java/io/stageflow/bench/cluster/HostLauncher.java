@@ -57,10 +57,7 @@ final class HostLauncher implements NodeLauncher {
             Commands.runCommand(List.of(
                     options.getExecutable(), "cluster", "create", "--config=" + directory.resolve("node-0.conf")));
         }
-        while (monitor.takeSample().statuses().stream()
-                        .filter(ClusterMonitor.NodeStatus::ready)
-                        .count()
-                < processes.size()) {
+        while (monitor.takeSample().countReadyNodes() < processes.size()) {
             waitForNodes();
         }
     }

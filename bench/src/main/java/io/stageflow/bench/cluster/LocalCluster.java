@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -62,6 +63,13 @@ public final class LocalCluster implements AutoCloseable {
         return IntStream.range(0, options.getNodeCount()).boxed().toList();
     }
 
+    public List<Integer> listNodeIdsOfLastZone() {
+        int zoneCount = Objects.requireNonNull(options.zoneCount);
+        return listAllNodeIds().stream()
+                .filter(id -> id % zoneCount == zoneCount - 1)
+                .toList();
+    }
+
     /** Starts the nodes, none of which may be running, and returns when they can deliver mail. */
     public void startNodes() throws IOException, InterruptedException {
         launcher.startNodes();
@@ -95,6 +103,11 @@ public final class LocalCluster implements AutoCloseable {
                 .toList();
         processes.forEach(ProcessHandle::destroyForcibly);
         processes.forEach(process -> process.onExit().join());
+    }
+
+    /** Sends SIGSTOP, which leaves the nodes' connections open. */
+    public void suspendNodes(List<Integer> nodeIds) throws IOException {
+        sendSignal("STOP", nodeIds);
     }
 
     public long getFreeDiskBytes() {

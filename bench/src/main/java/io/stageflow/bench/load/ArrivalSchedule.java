@@ -129,7 +129,7 @@ final class ArrivalSchedule {
     }
 
     private @Nullable SenderConnection openConnection(Plan plan) {
-        LoadGenerator.Target target = generator.targets.get(random.nextInt(generator.targets.size()));
+        LoadGenerator.Target target = generator.selectTarget(random);
         if (target.connectionCount().get() >= target.maxConnectionCount()) {
             generator.countOutcome(Counter.UNANSWERED, generator.isHealthy(target.nodeId()));
             return null;

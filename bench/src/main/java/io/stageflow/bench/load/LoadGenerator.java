@@ -35,10 +35,10 @@ public final class LoadGenerator implements AutoCloseable {
     final ClusterFile cluster;
     final Traffic traffic;
     final History history;
-    final List<Target> targets;
     /** Separate from the senders' loops, whose lag would otherwise count as IMAP latency. */
     final EventLoopGroup imapLoops;
 
+    private final List<Target> targets;
     private final LoadStatistics statistics = new LoadStatistics();
     private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
     private final EventLoopGroup loops;
@@ -47,6 +47,8 @@ public final class LoadGenerator implements AutoCloseable {
     private final ExecutorService probeThreads = Executors.newVirtualThreadPerTaskExecutor();
     private final LongAdder completedCount = new LongAdder();
     private volatile Set<Integer> faultyNodeIds = Set.of();
+    private volatile List<Target> reachableTargets;
+    private volatile ClusterFile reachableCluster;
     private volatile RecipientSource recipientSource;
     private volatile boolean isStopped;
     private volatile double samplesPerSecond;
@@ -69,6 +71,8 @@ public final class LoadGenerator implements AutoCloseable {
         this.targets = traffic.entryNodes().stream()
                 .map(node -> new Target(node.id(), node.getSmtpAddress(), new AtomicInteger(), maxConnectionCount))
                 .toList();
+        this.reachableTargets = targets;
+        this.reachableCluster = cluster;
         int loopCount = Math.min(MAX_LOOP_COUNT, Runtime.getRuntime().availableProcessors());
         this.loops = clientLoops.createGroup("load", loopCount);
         this.imapLoops = clientLoops.createGroup("readers", Math.ceilDiv(loopCount, 4));
@@ -110,6 +114,29 @@ public final class LoadGenerator implements AutoCloseable {
     /** The statistics of healthy nodes leave out {@code nodeIds}. Senders still choose any node. */
     public void setFaultyNodes(List<Integer> nodeIds) {
         faultyNodeIds = Set.copyOf(nodeIds);
+    }
+
+    /** New connections of senders and readers avoid {@code nodeIds}, as behind a load balancer. */
+    public void setUnreachableNodes(List<Integer> nodeIds) {
+        reachableTargets = targets.stream()
+                .filter(target -> !nodeIds.contains(target.nodeId()))
+                .toList();
+        reachableCluster = new ClusterFile(
+                cluster.domain(),
+                cluster.mailboxCount(),
+                cluster.imapPassword(),
+                cluster.nodes().stream()
+                        .filter(node -> !nodeIds.contains(node.id()))
+                        .toList());
+    }
+
+    Target selectTarget(SplittableRandom random) {
+        List<Target> candidates = reachableTargets;
+        return candidates.get(random.nextInt(candidates.size()));
+    }
+
+    ClusterFile.Node selectImapNode(SplittableRandom random) {
+        return reachableCluster.selectNode(random.nextInt());
     }
 
     /** Returns no node once the generator is closed. */
@@ -178,7 +205,7 @@ public final class LoadGenerator implements AutoCloseable {
         }
         if (samplesPerSecond > 0 && !isStopped && traffic.recipients().isRarelyUsed(mailbox) && claimSample()) {
             DeliveryProbe probe =
-                    new DeliveryProbe(cluster, imapLoops, mailbox, history.formatMessageId(transaction.id()));
+                    new DeliveryProbe(reachableCluster, imapLoops, mailbox, history.formatMessageId(transaction.id()));
             probeThreads.execute(() -> {
                 statistics.recordDelivery(probe.measureDelivery());
                 String result = probe.describeTimeout();

@@ -75,7 +75,7 @@ final class MailReaders implements AutoCloseable {
     }
 
     private void startSession(int mailbox, SplittableRandom random) {
-        ClusterFile.Node node = generator.cluster.selectNode(random.nextInt());
+        ClusterFile.Node node = generator.selectImapNode(random);
         boolean wasHealthy = generator.isHealthy(node.id());
         BooleanSupplier isHealthy = () -> wasHealthy && generator.isHealthy(node.id());
         LoadStatistics statistics = generator.getStatistics();

@@ -21,6 +21,7 @@ public enum Scenario {
     STRAGGLERS(60, 100),
     BAD_DAY(600, 100),
     CARABAO_DAY(180, 100),
+    ZONE_OUTAGE(60, 100),
     ABLATION(15, 100),
     FAILOVER(10, 100),
     REPAIR(20, 100),
@@ -44,13 +45,35 @@ public enum Scenario {
 
     /** Whether the scenario needs processes that the benchmark started. */
     public boolean injectsFaults() {
-        return Set.of(STRAGGLERS, BAD_DAY, CARABAO_DAY, ABLATION, FAILOVER, REPAIR, FAULTS, KILL_ALL, KILL_ONE)
+        return Set.of(
+                        STRAGGLERS,
+                        BAD_DAY,
+                        CARABAO_DAY,
+                        ZONE_OUTAGE,
+                        ABLATION,
+                        FAILOVER,
+                        REPAIR,
+                        FAULTS,
+                        KILL_ALL,
+                        KILL_ONE)
                 .contains(this);
     }
 
     /** Whether the scenario can run with a generator on each of several machines. */
     public boolean supportsHosts() {
-        return Set.of(DEMO, PEAK, LOAD, SURGE, STORM, FLOOD, STRAGGLERS, BAD_DAY, CARABAO_DAY, FAILOVER, FAULTS)
+        return Set.of(
+                        DEMO,
+                        PEAK,
+                        LOAD,
+                        SURGE,
+                        STORM,
+                        FLOOD,
+                        STRAGGLERS,
+                        BAD_DAY,
+                        CARABAO_DAY,
+                        ZONE_OUTAGE,
+                        FAILOVER,
+                        FAULTS)
                 .contains(this);
     }
 
@@ -75,6 +98,7 @@ public enum Scenario {
             case STRAGGLERS -> SlowNodeScenarios.runStragglers(run, duration);
             case BAD_DAY -> SlowNodeScenarios.runBadDay(run, duration);
             case CARABAO_DAY -> CarabaoDayScenario.runScenario(run, duration);
+            case ZONE_OUTAGE -> ZoneOutageScenario.runScenario(run, duration);
             case ABLATION -> AblationScenario.runScenario(run, duration);
             case FAILOVER -> DeliveryScenarios.runFailover(run, duration);
             case REPAIR -> DeliveryScenarios.runRepair(run, duration);
