@@ -73,7 +73,8 @@ final class TimeTable {
         rows.addAll(createThreadRows());
         List<String> lines = new ArrayList<>(alignCells(rows));
         lines.add("");
-        lines.add(formatText(
+        lines.add(String.format(
+                Locale.ROOT,
                 "The limit divides by the cores: %.0f µs per accepted message, %.0f per KB of it, %.0f per IMAP session and %.0f per refused connection.",
                 LIMIT_MICROS_PER_MESSAGE,
                 LIMIT_MICROS_PER_KILOBYTE,
@@ -98,15 +99,17 @@ final class TimeTable {
         return List.of(
                 createRow(
                         "Accepted messages; mean KB",
-                        column -> formatText(
+                        column -> String.format(
+                                Locale.ROOT,
                                 "%,d; %.0f",
                                 column.phase.total().getCount(Counter.ACCEPTED),
                                 column.phase.total().getRatio(Counter.ACCEPTED_BYTES, Counter.ACCEPTED) / 1e3)),
-                createRow("Cores", column -> formatText("%.1f", column.getCoreCount())),
-                createRow("Load, s", column -> formatText("%.0f", column.phase.getSeconds())),
+                createRow("Cores", column -> String.format(Locale.ROOT, "%.1f", column.getCoreCount())),
+                createRow("Load, s", column -> String.format(Locale.ROOT, "%.0f", column.phase.getSeconds())),
                 createRow(
                         "**With postponed work on all cores; limit, s**",
-                        column -> formatText(
+                        column -> String.format(
+                                Locale.ROOT,
                                 "%.0f; %.1f (%.1fx)",
                                 column.computeSeconds(),
                                 column.computeLimitSeconds(),
@@ -126,7 +129,7 @@ final class TimeTable {
                 createShareRow(
                         "Kernel: sockets, files and wake-ups",
                         usage -> usage.process().kernelSeconds()),
-                createShareRow("Steal", Usage::stealSeconds),
+                createShareRow("Steal, which can overlap those two", Usage::stealSeconds),
                 createShareRow("Waiting for the disk", Usage::ioWaitSeconds),
                 createShareRow("Waiting for work, or for other processes", Usage::computeWaitingSeconds),
                 createShareRow("Meanwhile, the block device was busy", Usage::deviceBusySeconds));
@@ -142,7 +145,8 @@ final class TimeTable {
         List<List<String>> rows = new ArrayList<>();
         rows.add(createRow(
                 "**CPU µs per message; limit**",
-                column -> formatText(
+                column -> String.format(
+                        Locale.ROOT,
                         "%.0f; %.0f",
                         column.computeMicrosPerMessage(
                                 column.loadUsage.process().sumBusySeconds()),
@@ -150,7 +154,8 @@ final class TimeTable {
         for (String group : groups) {
             rows.add(createRow("`" + group + "`", column -> {
                 CpuTime time = column.loadUsage.getGroupTime(group);
-                return formatText(
+                return String.format(
+                        Locale.ROOT,
                         "%.0f + %.0f (%.0f)",
                         column.computeMicrosPerMessage(time.userSeconds()),
                         column.computeMicrosPerMessage(time.kernelSeconds()),
@@ -159,7 +164,8 @@ final class TimeTable {
         }
         rows.add(createRow(
                 "Other and ended threads",
-                column -> formatText(
+                column -> String.format(
+                        Locale.ROOT,
                         "%.0f",
                         column.computeMicrosPerMessage(
                                 column.loadUsage.process().sumBusySeconds()
@@ -176,14 +182,15 @@ final class TimeTable {
             Percentiles percentiles = column.phase.total().getLatency(latency);
             return percentiles.count() == 0
                     ? "-"
-                    : formatText("%.0f; %.0f", percentiles.p50Millis(), percentiles.p99Millis());
+                    : String.format(Locale.ROOT, "%.0f; %.0f", percentiles.p50Millis(), percentiles.p99Millis());
         });
     }
 
     private List<String> createShareRow(String label, ToDoubleFunction<Usage> seconds) {
         return createRow(
                 label,
-                column -> formatText(
+                column -> String.format(
+                        Locale.ROOT,
                         "%.1f%%",
                         100 * seconds.applyAsDouble(column.healthyUsage) / column.healthyUsage.allowanceSeconds()));
     }
@@ -209,9 +216,5 @@ final class TimeTable {
                                 + " ".repeat(widths[index] - row.get(index).length()))
                         .collect(Collectors.joining(" | ", "| ", " |")))
                 .toList();
-    }
-
-    private static String formatText(String format, Object... values) {
-        return String.format(Locale.ROOT, format, values);
     }
 }
