@@ -156,6 +156,18 @@ public final class ControlSettings {
 
     // Linger and batches.
 
+    /** Up to this CPU utilization, an event loop handles every event at once. journal/cycles.md. */
+    public static final double MIN_CYCLE_UTILIZATION = 0.6;
+
+    /** From this CPU utilization, its cycles have the longest interval. journal/cycles.md. */
+    public static final double MAX_CYCLE_UTILIZATION = 0.75;
+
+    /** The longest interval between two cycles. An IMAP command waits for up to eight. journal/cycles.md. */
+    public static final long MAX_CYCLE_NANOS = 10_000_000;
+
+    /** An admitted request waits for four cycles to start, for half an interval each. journal/cycles.md. */
+    public static final int CYCLES_PER_REQUEST = 2;
+
     /** The interval between a busy writer's appends, out of 100 ms for an acknowledgment. journal/linger.md. */
     public static final Duration APPEND_INTERVAL = Duration.ofMillis(40);
 

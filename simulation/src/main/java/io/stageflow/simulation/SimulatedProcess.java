@@ -6,6 +6,7 @@ import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.io.Transport;
 import io.stageflow.cluster.io.WriteBackStore;
+import io.stageflow.control.batch.CyclePolicy;
 import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
@@ -62,6 +63,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     private boolean isWakeupScheduled;
     private boolean isOnEventLoop;
     private long busyUntilNanos;
+    private final CyclePolicy cyclePolicy = new CyclePolicy(0);
 
     SimulatedProcess(SimulatedMachine<?> machine) {
         this.machine = machine;
@@ -188,6 +190,16 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     }
 
     @Override
+    public long measureDelayNanos(long dueNanos) {
+        return cyclePolicy.measureDelayNanos(dueNanos - nanoTimeOrigin, simulation.getNanoTime());
+    }
+
+    @Override
+    public void suspendCycles() {
+        cyclePolicy.suspendCycles(simulation.getNanoTime());
+    }
+
+    @Override
     public long getEpochMillis() {
         return machine.wallClockOffsetMillis + simulation.getNanoTime() / 1_000_000;
     }
@@ -213,6 +225,10 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     void deliverTask(Runnable task) {
         if (!isAlive) {
             return;
+        }
+        if (runQueue.isEmpty() && busyUntilNanos <= simulation.getNanoTime()) {
+            long nowNanos = simulation.getNanoTime();
+            busyUntilNanos = nowNanos + cyclePolicy.planCycle(nowNanos, loadMonitor.getCycleNanos());
         }
         if (isPaused || !runQueue.isEmpty() || busyUntilNanos > simulation.getNanoTime()) {
             runQueue.add(task);

@@ -20,6 +20,20 @@ public interface EventLoop extends Executor, Clock {
         });
     }
 
+    /**
+     * Returns how late a timer for {@code dueNanos} is now, without the time for which a busy loop has slept between
+     * two cycles. Called on the loop.
+     */
+    default long measureDelayNanos(long dueNanos) {
+        return getNanoTime() - dueNanos;
+    }
+
+    /**
+     * Makes a busy loop handle every event at once, for the length of one cycle. Called on the loop, when a queue has
+     * more work than it can pass to its threads, which would otherwise idle until the next cycle.
+     */
+    default void suspendCycles() {}
+
     /** A scheduled task. */
     interface Timer {
         void cancel();

@@ -205,6 +205,9 @@ public final class StageRunner<I, O> {
                 }
                 startBatch(new StageBatch<>(stage, items), batchSize);
             }
+            if (!queue.isEmpty()) {
+                executors.eventLoop().suspendCycles();
+            }
         }
 
         private void startBatch(StageBatch<I, O> batch, int batchSize) {

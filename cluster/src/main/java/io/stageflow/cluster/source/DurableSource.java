@@ -126,7 +126,7 @@ public final class DurableSource {
                 + context.environment().getRandom().nextLong(ControlSettings.LOAD_TICK_NANOS);
         long dueNanos = eventLoop.getNanoTime() + intervalNanos;
         eventLoop.schedule(intervalNanos, () -> {
-            endTick(eventLoop.getNanoTime() - dueNanos, deferredRunner.getAdmissionPressure());
+            endTick(eventLoop.measureDelayNanos(dueNanos), deferredRunner.getAdmissionPressure());
             start(deferredRunner);
         });
     }

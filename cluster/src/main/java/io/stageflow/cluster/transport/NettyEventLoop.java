@@ -1,9 +1,5 @@
 package io.stageflow.cluster.transport;
 
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SingleThreadEventLoop;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
@@ -11,17 +7,21 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** A node's {@link EventLoop} on one Netty epoll thread, so that frames reach the runtime without a thread switch. */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
-    private final SingleThreadEventLoop nettyLoop;
+    private final CyclingIoLoop nettyLoop;
     private final Consumer<Throwable> defectHandler;
 
-    /** {@code defectHandler} receives every exception that a task throws, and must stop the node. */
+    /** Creates a loop that handles every event at once. */
     public NettyEventLoop(String threadName, Consumer<Throwable> defectHandler) {
-        this.nettyLoop = (SingleThreadEventLoop)
-                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName), EpollIoHandler.newFactory())
-                        .next();
+        this(threadName, () -> 0, defectHandler);
+    }
+
+    /** {@code defectHandler} receives every exception that a task throws, and must stop the node. */
+    public NettyEventLoop(String threadName, LongSupplier cycleNanos, Consumer<Throwable> defectHandler) {
+        this.nettyLoop = CyclingIoLoop.create(threadName, cycleNanos);
         this.defectHandler = defectHandler;
     }
 
@@ -51,6 +51,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             task.run();
             scheduleRepeatedly(interval, task);
         });
+    }
+
+    @Override
+    public long measureDelayNanos(long dueNanos) {
+        return nettyLoop.measureDelayNanos(dueNanos);
+    }
+
+    @Override
+    public void suspendCycles() {
+        nettyLoop.suspendCycles();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.stageflow.control.admission;
 
 import static io.stageflow.control.ControlSettings.APPEND_INTERVAL;
 import static io.stageflow.control.ControlSettings.CUTOFF_GAIN;
+import static io.stageflow.control.ControlSettings.CYCLES_PER_REQUEST;
 import static io.stageflow.control.ControlSettings.INITIAL_WINDOW_SIZE;
 import static io.stageflow.control.ControlSettings.LOAD_SMOOTHING;
 import static io.stageflow.control.ControlSettings.LOAD_TICK_NANOS;
@@ -141,8 +142,11 @@ public final class AdmissionController {
      * target also grows by up to half with the priority that is being refused.
      */
     private double computeTargetNanos(NodeLoad load, long blockingNanos, double deferredPressure) {
-        long queueDelayNanos =
-                QUEUE_VISIT_COUNT * load.eventLoopDelayNanos() + load.logDelayNanos() + APPEND_INTERVAL.toNanos();
+        long sleepNanos = CYCLES_PER_REQUEST * load.getCycleNanos();
+        long queueDelayNanos = QUEUE_VISIT_COUNT * load.eventLoopDelayNanos()
+                + load.logDelayNanos()
+                + APPEND_INTERVAL.toNanos()
+                + sleepNanos;
         unexplainedNanos += LOAD_SMOOTHING
                 / 4
                 * (storeSumNanos / (completionCount + 1) - (double) queueDelayNanos - unexplainedNanos);
@@ -152,6 +156,7 @@ public final class AdmissionController {
         // Halving the queue leaves a deferred stage all the CPU that it can use. A shorter one would leave it idle.
         return queueNanos * Math.max(0.5, 1 - DEFERRED_PRESSURE_GAIN * deferredPressure)
                 + networkNanos
+                + (double) sleepNanos
                 + 2.0 * (double) blockingNanos;
     }
 

@@ -31,6 +31,11 @@ public final class LoadMonitor {
         return load;
     }
 
+    /** See {@link NodeLoad#getCycleNanos}. Thread-safe. */
+    public long getCycleNanos() {
+        return load.getCycleNanos();
+    }
+
     /** Records that a timer of a front end's own event loop ran {@code delayNanos} late. Thread-safe. */
     public void recordFrontEndDelay(long delayNanos) {
         frontEndDelayNanos.accumulateAndGet(delayNanos, Math::max);

@@ -1,5 +1,7 @@
 package io.stageflow.control.load;
 
+import io.stageflow.control.batch.CyclePolicy;
+
 /**
  * How long work waits for the resources of one node. Deliberate linger and network time are not load.
  *
@@ -21,4 +23,10 @@ public record NodeLoad(
         double cpuUtilization,
         boolean isStarved) {
     public static final NodeLoad IDLE = new NodeLoad(0, 0, 0, 0, 0, 0, false);
+
+    /** Returns the interval between the cycles of the node's event loops, or 0 if they handle every event at once. */
+    public long getCycleNanos() {
+        // A starved loop is late for every event, so its batches are large without a sleep.
+        return isStarved ? 0 : CyclePolicy.computeIntervalNanos(cpuUtilization);
+    }
 }

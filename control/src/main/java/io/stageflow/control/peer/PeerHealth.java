@@ -202,8 +202,10 @@ public final class PeerHealth {
         long cpuNanos = Math.max(
                 Math.max(load.eventLoopDelayNanos(), stallNanos),
                 isOverloaded.getAsBoolean() ? MIN_OVERLOADED_DELAY_NANOS : 0);
+        // A node that sleeps between cycles has no slower disk or network than partners that do not.
+        long waitNanos = cpuNanos + load.getCycleNanos();
         long diskNanos =
-                subtractLoopWaits(getEstimate(localNodeId, Resource.SYNC).getMedianNanos(nowNanos), cpuNanos);
+                subtractLoopWaits(getEstimate(localNodeId, Resource.SYNC).getMedianNanos(nowNanos), waitNanos);
         long networkNanos = subtractLoopWaits(
                 partnerReports.keySet().stream()
                         .filter(partnerId -> !isAvoided(partnerId))
@@ -211,7 +213,7 @@ public final class PeerHealth {
                                 getEstimate(partnerId, Resource.HEARTBEAT).getMedianNanos(nowNanos))
                         .min()
                         .orElse(0),
-                cpuNanos);
+                waitNanos);
         boolean lacksCpu = load.isStarved() || cpuNanos > STARVATION_DELAY_NANOS;
         boolean isSlow = (lacksCpu && exceedsMedian(cpuNanos, report -> (double) report.cpuDelayNanos()))
                 || exceedsMedian(diskNanos, report -> (double) report.diskDelayNanos())

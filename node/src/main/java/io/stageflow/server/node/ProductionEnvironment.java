@@ -1,9 +1,6 @@
 package io.stageflow.server.node;
 
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.DuplicateProcessException;
@@ -16,6 +13,7 @@ import io.stageflow.cluster.io.RestartRequiredException;
 import io.stageflow.cluster.io.RocksDbStore;
 import io.stageflow.cluster.io.WriteBackStore;
 import io.stageflow.cluster.membership.NodeExcludedException;
+import io.stageflow.cluster.transport.CyclingIoLoop;
 import io.stageflow.cluster.transport.NettyEventLoop;
 import io.stageflow.cluster.transport.NettyTransport;
 import io.stageflow.cluster.transport.TransportConfig;
@@ -48,7 +46,7 @@ final class ProductionEnvironment implements NodeEnvironment {
     private final Metrics metrics = new Metrics();
     private final LoadMonitor loadMonitor = new LoadMonitor();
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-    private final NettyEventLoop eventLoop = new NettyEventLoop("event-loop", this::halt);
+    private final NettyEventLoop eventLoop = new NettyEventLoop("event-loop", loadMonitor::getCycleNanos, this::halt);
     private final TaskExecutor workers =
             new TieredExecutor("worker", Runtime.getRuntime().availableProcessors(), eventLoop);
     private final NettyTransport transport;
@@ -68,6 +66,10 @@ final class ProductionEnvironment implements NodeEnvironment {
                 this);
         disk = new FileDisk(settings.dataDirectory());
         disk.registerMetrics(metrics);
+        metrics.registerGauge(
+                "event_loop_cycle_seconds",
+                "Interval between the cycles of the event loops, or 0 if they handle every event at once",
+                () -> (double) loadMonitor.getCycleNanos() / 1e9);
         Supplier<NodeCredentials> credentials = settings.credentials();
         transport = new NettyTransport(
                 eventLoop,
@@ -84,8 +86,7 @@ final class ProductionEnvironment implements NodeEnvironment {
         int threadCount = workers.getThreadCount() / CORES_PER_SOCKET_THREAD;
         return threadCount == 0
                 ? eventLoop.getNettyLoop()
-                : new MultiThreadIoEventLoopGroup(
-                        threadCount, new DefaultThreadFactory("transport"), EpollIoHandler.newFactory());
+                : CyclingIoLoop.createGroup("transport", threadCount, loadMonitor::getCycleNanos);
     }
 
     /** {@code exclusionHandler} runs on the event loop before a node stops because it was removed or declared lost. */

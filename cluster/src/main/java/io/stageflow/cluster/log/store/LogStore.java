@@ -278,6 +278,9 @@ public final class LogStore {
                                 ? 0
                                 : environment.getEventLoop().getNanoTime()
                                         - pendingEntries.element().arrivalNanos());
+        if (!pendingEntries.isEmpty()) {
+            environment.getEventLoop().suspendCycles();
+        }
         unflushedBytes += startBytes - pendingBytes;
         group.forEach(pending -> pending.entry().records().forEach(record -> writtenBytes += record.length));
         syncCount++;
