@@ -29,6 +29,8 @@ final class MailReaders implements AutoCloseable {
     private static final int RECENT_MAILBOX_COUNT = 16_384;
     private static final int MAX_SESSION_COUNT = 2_000;
     private static final Duration TICK_INTERVAL = Duration.ofMillis(10);
+    /** A failed session counts as a command that timed out, so that refusing readers cannot improve the latency. */
+    private static final Duration FAILED_SESSION_LATENCY = Duration.ofSeconds(30);
 
     private final LoadGenerator generator;
     private final AtomicIntegerArray recentMailboxes = new AtomicIntegerArray(RECENT_MAILBOX_COUNT);
@@ -80,13 +82,16 @@ final class MailReaders implements AutoCloseable {
         BooleanSupplier isHealthy = () -> wasHealthy && generator.isHealthy(node.id());
         LoadStatistics statistics = generator.getStatistics();
         if (!sessionPermits.tryAcquire()) {
-            statistics.addCount(Counter.FAILED_SESSIONS, 1);
+            recordFailure(wasHealthy);
             return;
         }
         threads.execute(() -> {
             try (ImapClient client = new ImapClient(generator.imapLoops)) {
+                // A server may delay its greeting, so the first command includes the time since the connect.
+                AtomicLong earliestStartNanos = new AtomicLong(System.nanoTime());
                 client.connect(node.getImapAddress(), /* usesTls= */ true);
-                client.setCompletionListener(startNanos -> {
+                client.setCompletionListener(commandStartNanos -> {
+                    long startNanos = Math.min(commandStartNanos, earliestStartNanos.getAndSet(Long.MAX_VALUE));
                     if (isHealthy.getAsBoolean()) {
                         statistics.recordSince(Latency.IMAP_COMMAND, startNanos);
                     }
@@ -94,11 +99,20 @@ final class MailReaders implements AutoCloseable {
                 readMailbox(client, mailbox, random);
                 statistics.addCount(Counter.SESSIONS, 1);
             } catch (IOException failure) {
-                statistics.addCount(Counter.FAILED_SESSIONS, isHealthy.getAsBoolean() ? 1 : 0);
+                recordFailure(isHealthy.getAsBoolean());
             } finally {
                 sessionPermits.release();
             }
         });
+    }
+
+    private void recordFailure(boolean isNodeHealthy) {
+        if (isNodeHealthy) {
+            generator.getStatistics().addCount(Counter.FAILED_SESSIONS, 1);
+            generator
+                    .getStatistics()
+                    .recordSince(Latency.IMAP_COMMAND, System.nanoTime() - FAILED_SESSION_LATENCY.toNanos());
+        }
     }
 
     private void readMailbox(ImapClient client, int mailbox, SplittableRandom random) throws IOException {

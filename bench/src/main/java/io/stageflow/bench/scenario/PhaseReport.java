@@ -58,11 +58,13 @@ record PhaseReport(Phase phase, Interval total, GoodputRule rule) {
         double unansweredShare = computeFaultyUnansweredShare();
         return String.format(
                         Locale.ROOT,
-                        "%s: goodput %.0f/s; oldest undelivered message %.1f s; IMAP p99 %.0f ms",
+                        "%s: goodput %.0f/s; oldest undelivered message %.1f s; IMAP p99 %.0f ms, with %d of %d sessions failed",
                         phase.name(),
                         phase.getGoodput(),
                         phase.findMax(TimelinePoint::oldestUndeliveredSeconds),
-                        total.getLatency(Latency.IMAP_COMMAND).p99Millis())
+                        total.getLatency(Latency.IMAP_COMMAND).p99Millis(),
+                        total.getCount(Counter.FAILED_SESSIONS),
+                        total.getCount(Counter.FAILED_SESSIONS) + total.getCount(Counter.SESSIONS))
                 + (Double.isFinite(unansweredShare)
                         ? String.format(
                                 Locale.ROOT,
