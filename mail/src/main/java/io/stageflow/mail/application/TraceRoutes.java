@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -89,7 +90,14 @@ final class TraceRoutes {
                 "Message-ID", messageId.startsWith("<") ? messageId : "<" + messageId + ">");
         return accounts.stream()
                 .flatMap(account -> findMessages(
-                        account.mailbox(), (folder, uids) -> folder.filterByText(uids, condition, _ -> {})))
+                        account.mailbox(),
+                        (folder, uids) -> folder.filterByText(
+                                uids,
+                                search.startSearch(
+                                        account.mailbox(),
+                                        List.of(condition),
+                                        folder.state().getLastSequence()),
+                                _ -> {})))
                 .map(TraceRoutes::getQueueId);
     }
 
@@ -169,7 +177,7 @@ final class TraceRoutes {
             FolderState state = client.readState(folderId).getState();
             List<ByteString> blocks = new ArrayList<>();
             client.extendSequenceBlocks(folderId, blocks, state.getLastUid());
-            FolderSearch folder = new FolderSearch(search, client, folderId, state, () -> blocks, _ -> {});
+            FolderSearch folder = new FolderSearch(client, folderId, state, () -> blocks, Map.of(), _ -> {});
             return folder.readMessages(filter.apply(folder, uids))
                     .map(message -> new FolderMessage(entry.getName(), message.getUid() - state.getUidBase(), message));
         });

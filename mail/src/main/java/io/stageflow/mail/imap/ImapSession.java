@@ -274,11 +274,7 @@ final class ImapSession implements Runnable {
             recordExpunge(name);
         }
         switch (name) {
-            case "SEARCH" -> {
-                // The result includes every message that was delivered before the command (I8).
-                synchronizeSelected(false);
-                new SearchCommand(context.search(), connection, folder, reader).writeResult(usesUids);
-            }
+            case "SEARCH" -> new SearchCommand(context, connection, folder, reader).writeResult(usesUids);
             case "FETCH" -> {
                 String responseCode = new FetchCommand(context.runtime().getBodyReader(), connection, folder)
                         .fetchMessages(reader, usesUids);

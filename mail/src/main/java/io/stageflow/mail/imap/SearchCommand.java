@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.mailbox.client.FolderSearch;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.MailSearch;
 import io.stageflow.mail.search.TextCondition;
 import io.stageflow.mail.search.TextCondition.HeaderText;
@@ -15,8 +18,13 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * SEARCH. Each key filters a set of UIDs, cheapest key first, so a key reads only the messages that are still eligible.
@@ -30,6 +38,9 @@ final class SearchCommand {
     /** The bodies that a search reads ahead, the chunks of the current one, and the range that it inverts. */
     private static final int MAX_SCAN_BYTES = 14 * Body.CHUNK_SIZE_BYTES;
 
+    /** The newest messages are those that the index may lack. More than these are indexed instead of scanned. */
+    private static final int PREFETCHED_MESSAGE_COUNT = 32;
+
     /** What evaluating a key reads, in ascending order of cost. */
     private enum Cost {
         NOTHING,
@@ -37,25 +48,26 @@ final class SearchCommand {
         INDEX
     }
 
-    private record Key(Cost cost, UnaryOperator<SequenceSet> filter) {}
+    private record Key(Cost cost, BiFunction<FolderSearch, SequenceSet, SequenceSet> filter) {}
 
-    private final FolderSearch filters;
+    private final ImapContext context;
     private final ImapConnection connection;
     private final SelectedFolder folder;
     private final CommandReader reader;
 
     private final SequenceSet sequencesWithoutBody = new SequenceSet();
+    private final Map<Long, StoredMessage> newestMessages = new HashMap<>();
+    private final Map<TextCondition, MailSearch.StartedSearch> startedSearches = new HashMap<>();
+
+    /** The meaning of a wildcard depends on the synchronization, which follows the parsing. */
+    private final List<Runnable> setResolutions = new ArrayList<>();
+
+    private @Nullable TextCondition firstCondition;
     private Charset charset = UTF_8;
     private int keyCount;
 
-    SearchCommand(MailSearch search, ImapConnection connection, SelectedFolder folder, CommandReader reader) {
-        this.filters = new FolderSearch(
-                search,
-                folder.client,
-                folder.folderId,
-                folder.state,
-                folder::getSequenceBlocks,
-                this::reserveScanMemory);
+    SearchCommand(ImapContext context, ImapConnection connection, SelectedFolder folder, CommandReader reader) {
+        this.context = context;
         this.connection = connection;
         this.folder = folder;
         this.reader = reader;
@@ -70,8 +82,20 @@ final class SearchCommand {
             }
         }
         Key key = readConjunction('\n');
+        // The result includes every message that was delivered before the command (I8).
+        if (!prefetchIfCurrent()) {
+            folder.synchronize(/* mayExpunge= */ false);
+        }
+        setResolutions.forEach(Runnable::run);
         reserveMemory(0);
-        SequenceSet matches = key.filter().apply(folder.view.copyUids());
+        FolderSearch filters = new FolderSearch(
+                folder.client,
+                folder.folderId,
+                folder.state,
+                folder::getSequenceBlocks,
+                newestMessages,
+                this::reserveScanMemory);
+        SequenceSet matches = key.filter().apply(filters, folder.view.copyUids());
         if (key.cost() != Cost.NOTHING && !matches.isEmpty()) {
             // A key gives an arbitrary result for a message that was expunged before or during its reads.
             matches = SequenceSets.computeDifference(matches, folder.readUnreportedExpunges());
@@ -79,7 +103,7 @@ final class SearchCommand {
             matches = SequenceSets.computeDifference(matches, folder.unreportedExpunges);
         }
         if (!sequencesWithoutBody.isEmpty()) {
-            reportLostBodies();
+            reportLostBodies(filters);
         }
         connection.writeText("* SEARCH");
         NumberListWriter numbers = new NumberListWriter(connection);
@@ -93,8 +117,49 @@ final class SearchCommand {
         connection.writeLine("");
     }
 
+    /**
+     * Sends the requests of the first text key together. Returns true if their replies show that the view is current,
+     * and otherwise drops them. A large folder's requests wait until it has content memory.
+     */
+    private boolean prefetchIfCurrent() throws IOException {
+        long messageCount = folder.view.getMessageCount();
+        if (firstCondition == null
+                || messageCount == 0
+                || messageCount * BYTES_PER_MESSAGE > SessionMemory.MIN_CONTENT_BYTES) {
+            return false;
+        }
+        MailSearch.StartedSearch search = startSearch(firstCondition);
+        CompletableFuture<?> blocks =
+                folder.prefetchSequenceBlocks(context.runtime().getKeyedClient());
+        List<Long> newestUids = folder.view
+                .iterateUidBatches(
+                        SequenceSets.createRange(
+                                Math.max(0, messageCount - PREFETCHED_MESSAGE_COUNT) + 1, messageCount + 1),
+                        PREFETCHED_MESSAGE_COUNT)
+                .next();
+        MailboxReply reply;
+        try {
+            reply = folder.readMessages(newestUids, /* includesHeaderExcerpts= */ false);
+        } catch (MailboxException rejection) {
+            throw SelectedFolder.createSelectionFailure(rejection);
+        } finally {
+            connection.awaitMailbox(blocks);
+        }
+        if (!folder.isCurrent(reply)) {
+            return false;
+        }
+        startedSearches.put(firstCondition, search);
+        reply.getMessagesList().forEach(message -> newestMessages.put(message.getUid(), message));
+        return true;
+    }
+
+    private MailSearch.StartedSearch startSearch(TextCondition condition) {
+        return context.search()
+                .startSearch(folder.client.mailbox(), List.of(condition), folder.state.getLastSequence());
+    }
+
     /** A message that was expunged and reclaimed during the search is no loss. */
-    private void reportLostBodies() throws IOException {
+    private void reportLostBodies(FolderSearch filters) throws IOException {
         SequenceSet uids = SequenceSets.computeDifference(folder.view.copyUids(), folder.readUnreportedExpunges());
         long lostCount = SequenceSets.countSequences(filters.filterBySequence(uids, sequencesWithoutBody));
         if (lostCount > 0) {
@@ -133,33 +198,34 @@ final class SearchCommand {
 
     private Key readArguments(String name) throws IOException {
         return switch (name) {
-            case "ALL" -> new Key(Cost.NOTHING, uids -> uids);
+            case "ALL" -> new Key(Cost.NOTHING, (_, uids) -> uids);
             case "NOT" -> negateKey(readKey());
             case "OR" -> negateKey(createConjunction(List.of(negateKey(readKey()), negateKey(readKey()))));
-            case "UID" -> matchUids(folder.view.resolveSet(reader.readToken(""), true, false));
+            case "UID" -> matchSet(reader.readToken(""), /* usesUids= */ true);
             case "RECENT" -> matchUids(folder.recentUids);
             case "OLD" -> negateKey(readArguments("RECENT"));
             case "NEW" -> createConjunction(List.of(readArguments("RECENT"), readArguments("UNSEEN")));
             case "SEEN", "ANSWERED", "FLAGGED", "DELETED", "DRAFT" ->
-                new Key(Cost.SUMMARIES, uids -> filters.filterByFlag(uids, SystemFlag.valueOf(name)));
+                new Key(Cost.SUMMARIES, (filters, uids) -> filters.filterByFlag(uids, SystemFlag.valueOf(name)));
             case "UNSEEN", "UNANSWERED", "UNFLAGGED", "UNDELETED", "UNDRAFT", "UNKEYWORD" ->
                 negateKey(readArguments(name.substring(2)));
             case "KEYWORD" -> {
                 String keyword = reader.readString();
-                yield new Key(Cost.SUMMARIES, uids -> filters.filterByKeyword(uids, keyword));
+                yield new Key(Cost.SUMMARIES, (filters, uids) -> filters.filterByKeyword(uids, keyword));
             }
             case "LARGER", "SMALLER" -> {
                 long sizeBytes = reader.readNumber();
                 yield new Key(
                         Cost.SUMMARIES,
-                        uids -> name.equals("LARGER")
+                        (filters, uids) -> name.equals("LARGER")
                                 ? filters.filterBySize(uids, sizeBytes + 1, Long.MAX_VALUE)
                                 : filters.filterBySize(uids, 0, sizeBytes));
             }
             case "BEFORE", "ON", "SINCE" -> {
                 SentDate days = readDays(name);
                 yield new Key(
-                        Cost.SUMMARIES, uids -> filters.filterByDay(uids, days.startEpochDay(), days.endEpochDay()));
+                        Cost.SUMMARIES,
+                        (filters, uids) -> filters.filterByDay(uids, days.startEpochDay(), days.endEpochDay()));
             }
             case "SENTBEFORE", "SENTON", "SENTSINCE" -> matchText(readDays(name));
             case "FROM", "TO", "CC", "BCC", "SUBJECT" -> matchText(new HeaderText(name, reader.readText(charset)));
@@ -170,7 +236,7 @@ final class SearchCommand {
                 if (Character.isLetter(name.charAt(0))) {
                     throw ImapException.createBad("The search key is unknown");
                 }
-                yield matchUids(folder.view.resolveSet(name, false, false));
+                yield matchSet(name, /* usesUids= */ false);
             }
         };
     }
@@ -185,10 +251,10 @@ final class SearchCommand {
     private static Key createConjunction(List<Key> keys) {
         List<Key> sortedKeys =
                 keys.stream().sorted(Comparator.comparing(Key::cost)).toList();
-        return new Key(sortedKeys.getLast().cost(), uids -> {
+        return new Key(sortedKeys.getLast().cost(), (filters, uids) -> {
             SequenceSet remaining = uids;
             for (Key key : sortedKeys) {
-                remaining = remaining.isEmpty() ? remaining : key.filter().apply(remaining);
+                remaining = remaining.isEmpty() ? remaining : key.filter().apply(filters, remaining);
             }
             return remaining;
         });
@@ -197,14 +263,29 @@ final class SearchCommand {
     private static Key negateKey(Key key) {
         return new Key(
                 key.cost(),
-                uids -> SequenceSets.computeDifference(uids, key.filter().apply(uids)));
+                (filters, uids) ->
+                        SequenceSets.computeDifference(uids, key.filter().apply(filters, uids)));
     }
 
     private static Key matchUids(SequenceSet expectedUids) {
-        return new Key(Cost.NOTHING, uids -> SequenceSets.computeIntersection(uids, expectedUids));
+        return new Key(Cost.NOTHING, (_, uids) -> SequenceSets.computeIntersection(uids, expectedUids));
+    }
+
+    private Key matchSet(String text, boolean usesUids) {
+        SequenceSet expectedUids = new SequenceSet();
+        setResolutions.add(() -> expectedUids.addAll(folder.view.resolveSet(text, usesUids, false)));
+        return matchUids(expectedUids);
     }
 
     private Key matchText(TextCondition condition) {
-        return new Key(Cost.INDEX, uids -> filters.filterByText(uids, condition, sequencesWithoutBody::add));
+        if (firstCondition == null) {
+            firstCondition = condition;
+        }
+        return new Key(
+                Cost.INDEX,
+                (filters, uids) -> filters.filterByText(
+                        uids,
+                        Objects.requireNonNullElseGet(startedSearches.remove(condition), () -> startSearch(condition)),
+                        sequencesWithoutBody::add));
     }
 }

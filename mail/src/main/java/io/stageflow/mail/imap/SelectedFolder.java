@@ -1,6 +1,7 @@
 package io.stageflow.mail.imap;
 
 import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.FolderUids;
@@ -16,6 +17,7 @@ import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,16 +90,28 @@ final class SelectedFolder {
 
     /** Returns the encoded SequenceBlocks of at least the messages of the view. */
     List<ByteString> getSequenceBlocks() {
+        return loadSequenceBlocks(client, state.getLastUid());
+    }
+
+    /** Fills the cache of {@link #getSequenceBlocks} on another thread. After a failure, that method reads them. */
+    CompletableFuture<?> prefetchSequenceBlocks(KeyedClient keyedClient) {
+        MailboxClient concurrentClient = new MailboxClient(keyedClient, client.mailbox(), client.uidValidity());
+        long lastUid = state.getLastUid();
+        return CompletableFuture.runAsync(
+                () -> loadSequenceBlocks(concurrentClient, lastUid), Thread::startVirtualThread);
+    }
+
+    private List<ByteString> loadSequenceBlocks(MailboxClient reader, long lastUid) {
         SearchCache cache = searchCache;
-        if (cache.lastUid() >= state.getLastUid()) {
+        if (cache.lastUid() >= lastUid) {
             return cache.blocks();
         }
         List<ByteString> blocks = new ArrayList<>(cache.blocks());
-        client.extendSequenceBlocks(folderId, blocks, state.getLastUid());
+        reader.extendSequenceBlocks(folderId, blocks, lastUid);
         long sizeBytes = blocks.stream()
                 .mapToLong(block -> block.size() + BLOCK_OVERHEAD_BYTES)
                 .sum();
-        searchCache = new SearchCache(blocks, state.getLastUid(), sizeBytes);
+        searchCache = new SearchCache(blocks, lastUid, sizeBytes);
         return blocks;
     }
 

@@ -30,15 +30,18 @@ public final class IndexedMailSearch implements MailSearch {
     }
 
     @Override
-    public List<SequenceBitmap> findMatches(
-            String mailbox, List<TextCondition> conditions, long lastSequence, MailSearch.CandidateSource source) {
-        try {
-            return conditions.isEmpty() ? List.of() : new Search(mailbox, conditions, source).findMatches(lastSequence);
-        } catch (IOException failure) {
-            throw new UnavailableException("a message could not be scanned: " + failure.getMessage());
-        } catch (CompletionException failure) {
-            throw failure.getCause() instanceof UnavailableException unavailable ? unavailable : failure;
-        }
+    public StartedSearch startSearch(String mailbox, List<TextCondition> conditions, long lastSequence) {
+        IndexQuery query = createQuery(conditions);
+        var answers = index.runQuery(mailbox, query.toByteArray(), lastSequence);
+        return source -> {
+            try {
+                return new Search(mailbox, query, source).findMatches(TimeSlice.awaitResult(answers), lastSequence);
+            } catch (IOException failure) {
+                throw new UnavailableException("a message could not be scanned: " + failure.getMessage());
+            } catch (CompletionException failure) {
+                throw failure.getCause() instanceof UnavailableException unavailable ? unavailable : failure;
+            }
+        };
     }
 
     /** Whether a member's index covers the output {@code sequence} of {@code mailbox}. Blocks. */
@@ -63,17 +66,15 @@ public final class IndexedMailSearch implements MailSearch {
         private final QueryHits hits;
         private @Nullable EarlyIndexer indexer;
 
-        Search(String mailbox, List<TextCondition> conditions, MailSearch.CandidateSource source) {
+        Search(String mailbox, IndexQuery query, MailSearch.CandidateSource source) {
             this.mailbox = mailbox;
-            this.query = createQuery(conditions);
+            this.query = query;
             this.source = source;
             this.hits = new QueryHits(query);
         }
 
-        List<SequenceBitmap> findMatches(long lastSequence) throws IOException {
+        List<SequenceBitmap> findMatches(List<DeferredStore.Answer> answers, long lastSequence) throws IOException {
             SequenceSet unindexed = SequenceSets.createRange(1, Math.min(lastSequence, Long.MAX_VALUE - 1) + 1);
-            List<DeferredStore.Answer> answers =
-                    TimeSlice.awaitResult(index.runQuery(mailbox, query.toByteArray(), lastSequence));
             for (DeferredStore.Answer answer : answers) {
                 unindexed = SequenceSets.computeDifference(unindexed, answer.coverage());
                 hits.addAnswer(IndexAnswer.parseFrom(answer.value()));

@@ -34,6 +34,18 @@ public interface MailSearch {
      * @param mailbox the key of the keyed stage
      * @param lastSequence the highest output sequence in the snapshot
      */
-    List<SequenceBitmap> findMatches(
-            String mailbox, List<TextCondition> conditions, long lastSequence, CandidateSource source);
+    default List<SequenceBitmap> findMatches(
+            String mailbox, List<TextCondition> conditions, long lastSequence, CandidateSource source) {
+        return conditions.isEmpty()
+                ? List.of()
+                : startSearch(mailbox, conditions, lastSequence).findMatches(source);
+    }
+
+    /** Sends the queries of {@link #findMatches} to the index, and does not wait for them. */
+    StartedSearch startSearch(String mailbox, List<TextCondition> conditions, long lastSequence);
+
+    /** The rest of {@link MailSearch#findMatches}, which may be called once or never. */
+    interface StartedSearch {
+        List<SequenceBitmap> findMatches(CandidateSource source);
+    }
 }

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.mail.imap.ImapFixture.Client;
+import io.stageflow.mail.mailbox.InterceptingClient;
 import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,18 +69,39 @@ class SessionFreshnessTest {
     void searchReportsNoLossForAMessageThatIsReclaimedDuringItsScan() throws IOException {
         Client otherClient = fixture.selectInbox();
         otherClient.runCommand("STORE 1 +FLAGS (\\Deleted)");
-        fixture.requests.interceptQuery(StateQuery::hasSequencesFromUid, sendRequest -> {
-            fixture.requests.interceptQuery(StateQuery::hasMessages, sendCandidateQuery -> {
-                CompletableFuture<byte[]> candidates = sendCandidateQuery.get();
-                otherClient.runCommand("EXPUNGE");
-                fixture.runtime.setReadFailure(0, new BodyReclaimedException("no copy exists"));
-                return candidates;
-            });
-            return sendRequest.get();
+        CountDownLatch blocksRead = new CountDownLatch(1);
+        fixture.requests.interceptQuery(
+                StateQuery::hasSequencesFromUid,
+                sendRequest -> sendRequest.get().whenComplete((_, _) -> blocksRead.countDown()));
+        fixture.requests.interceptQuery(StateQuery::hasMessages, sendCandidateQuery -> {
+            CompletableFuture<byte[]> candidates = sendCandidateQuery.get();
+            blocksRead.await();
+            otherClient.runCommand("EXPUNGE");
+            fixture.runtime.setReadFailure(0, new BodyReclaimedException("no copy exists"));
+            return candidates;
         });
         assertThat(client.tryCommand("SEARCH NOT BODY apple"))
                 .contains("* SEARCH 2\n", "[EXPUNGEISSUED]")
                 .doesNotContain("* NO");
+    }
+
+    @Test
+    void textSearchIncludesAMessageThatTheSessionDidNotKnow() throws IOException {
+        fixture.deliverMessage("\nplum");
+        assertThat(client.runCommand("SEARCH * BODY plum")).endsWith("* SEARCH 3\n");
+        fixture.selectInbox().runCommand("MOVE 1 Junk");
+        assertThat(client.runCommand("SEARCH NOT BODY plum")).isEqualTo("* SEARCH 2\n");
+    }
+
+    @Test
+    void textSearchOfACurrentViewSendsItsQueriesTogether() throws IOException {
+        CyclicBarrier bothSent = new CyclicBarrier(2);
+        for (int index = 0; index < bothSent.getParties(); index++) {
+            fixture.requests.interceptQuery(
+                    _ -> true, InterceptingClient.runBefore(() -> bothSent.await(30, TimeUnit.SECONDS)));
+        }
+        fixture.requests.interceptQuery(_ -> true, _ -> ImapFixture.createUnavailableReply());
+        assertThat(client.runCommand("SEARCH BODY plum")).isEqualTo("* SEARCH\n");
     }
 
     @Test

@@ -13,11 +13,11 @@ import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.MailSearch;
 import io.stageflow.mail.search.SequenceBitmap;
-import io.stageflow.mail.search.TextCondition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -27,14 +27,15 @@ import java.util.stream.Stream;
 /**
  * Evaluates single search keys on a set of UIDs, with as few reads of message records as possible.
  *
+ * @param knownMessages records that the current command has read already, by UID
  * @param beforeScan receives the number of messages whose bodies are about to be read
  */
 public record FolderSearch(
-        MailSearch search,
         MailboxClient client,
         int folderId,
         FolderState state,
         Supplier<List<ByteString>> sequenceBlocks,
+        Map<Long, StoredMessage> knownMessages,
         LongConsumer beforeScan) {
     public SequenceSet filterByFlag(SequenceSet uids, SystemFlag flag) {
         return SequenceSets.computeIntersection(uids, FlagQueries.readFlaggedUids(client, folderId, flag));
@@ -56,7 +57,7 @@ public record FolderSearch(
     }
 
     /** Passes the sequence of each message whose body no longer exists to {@code onMissingBody}. */
-    public SequenceSet filterByText(SequenceSet uids, TextCondition condition, LongConsumer onMissingBody) {
+    public SequenceSet filterByText(SequenceSet uids, MailSearch.StartedSearch search, LongConsumer onMissingBody) {
         MailSearch.CandidateSource source = new MailSearch.CandidateSource() {
             @Override
             public Iterator<MailSearch.Candidate> listCandidates(SequenceSet sequences) {
@@ -73,8 +74,7 @@ public record FolderSearch(
                 onMissingBody.accept(candidate.sequence());
             }
         };
-        SequenceBitmap hits = search.findMatches(client.mailbox(), List.of(condition), state.getLastSequence(), source)
-                .getFirst();
+        SequenceBitmap hits = search.findMatches(source).getFirst();
         return hits.isEmpty() ? new SequenceSet() : filterByValue(uids, sequenceBlocks.get(), hits::contains);
     }
 
@@ -114,7 +114,9 @@ public record FolderSearch(
     private Stream<StoredMessage> readNewestFirst(SequenceSet uids) {
         return Stream.generate(() -> removeLastBatch(uids))
                 .takeWhile(batch -> !batch.isEmpty())
-                .flatMap(batch -> client.readMessages(folderId, batch).getMessagesList().stream());
+                .flatMap(batch -> knownMessages.keySet().containsAll(batch)
+                        ? batch.stream().map(knownMessages::get)
+                        : client.readMessages(folderId, batch).getMessagesList().stream());
     }
 
     private static List<Long> removeLastBatch(SequenceSet uids) {
