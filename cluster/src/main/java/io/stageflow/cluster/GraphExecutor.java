@@ -87,6 +87,7 @@ public final class GraphExecutor {
                         .setVersion(1)
                         .addAllReports(pipeline.createReports())
                         .addAllStalledPartitionIds(router.listStalledPartitions(MAX_REPORTED_PARTITION_COUNT))
+                        .addAllCreditLimits(forwarder.getCredits().takeNewLimits(partnerNodeId))
                         .build()
                         .toByteString();
             }
@@ -96,6 +97,7 @@ public final class GraphExecutor {
                 ExecutionHeartbeat heartbeat = ExecutionHeartbeat.parseFrom(payload);
                 pipeline.updateReports(partnerNodeId, heartbeat.getReportsList());
                 takeovers.setStalledPartitions(partnerNodeId, heartbeat.getStalledPartitionIdsList());
+                forwarder.getCredits().mergeLimits(partnerNodeId, heartbeat.getCreditLimitsList());
             }
         });
     }

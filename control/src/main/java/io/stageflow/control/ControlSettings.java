@@ -52,16 +52,10 @@ public final class ControlSettings {
     public static final long MAX_BACKLOG_AGE_NANOS = 4_000_000_000L;
 
     /**
-     * A partition that is this much later than its limit raises the cutoff for its keys by 1.
-     * journal/admission-cutoff.md.
+     * A leader limits its partition's rate once an operation takes this long, and grants nothing from twice that. A
+     * delivery may wait for two operations. journal/delivery-credits.md.
      */
-    public static final long PARTITION_LATENESS_PER_PRIORITY_NANOS = 3_000_000_000L;
-
-    /**
-     * Writers admit as much for a slow partition as it applies in this time. A shorter one would also close a partition
-     * whose latency does not depend on its load. journal/bug-slow-copyset-starves-mail.md.
-     */
-    public static final long TARGET_DELIVERY_AGE_NANOS = 8_000_000_000L;
+    public static final double TARGET_PARTITION_DELAY_NANOS = 1.5e9;
 
     /** The smallest admission window, in requests. journal/admission-cutoff.md. */
     public static final int MIN_WINDOW_SIZE = 32;

@@ -166,6 +166,7 @@ final class ChannelSender {
                             .build()
                             .toByteString())
                     .setIsUrgent(isUrgent)
+                    .setDeliveryCount(items.getRecordsCount())
                     .build();
             sender.forwarder.submitBatch(new PendingBatch(batch, onOutcome), failureCount);
         });

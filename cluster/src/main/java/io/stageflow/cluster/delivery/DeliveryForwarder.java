@@ -20,6 +20,7 @@ import io.stageflow.control.ControlSettings;
 import io.stageflow.control.batch.LingerPolicy;
 import io.stageflow.control.retry.RetryBudget;
 import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -51,6 +53,7 @@ public final class DeliveryForwarder {
     private static final int RAFT_REQUEST_COUNT_PER_ROUND = 16;
 
     private static final Duration RELAY_PROBE_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_PUSHED_BYTES_PER_BATCH = 96 << 10;
 
     private final NodeEnvironment environment;
@@ -61,6 +64,7 @@ public final class DeliveryForwarder {
     final RetryBudget retryBudget;
     final LingerPolicy writerLinger = new LingerPolicy(0);
     private final HopChannel channel;
+    private final DeliveryCredits credits;
     private final BatchOutbox relayOutbox;
     private final BatchOutbox leaderOutbox;
     private final BatchOutbox partitionOutbox;
@@ -70,8 +74,6 @@ public final class DeliveryForwarder {
 
     /** The batches behind this node's one outstanding operation for a partition that it does not lead. */
     private final Map<Integer, List<PendingBatch>> waitingBatchesByPartitionId = new HashMap<>();
-
-    private final Map<Integer, ProposalQueue> proposalQueuesByPartitionId = new HashMap<>();
 
     /** A partition that commits more slowly than the timeout gets only duplicates, so each failure doubles that. */
     private final Map<Integer, Integer> failureCountsByPartitionId = new HashMap<>();
@@ -95,6 +97,7 @@ public final class DeliveryForwarder {
         EventLoop eventLoop = environment.getEventLoop();
         retryBudget = rpc.getRetryBudget();
         maxRound = environment.isEnabled(Mechanism.DELIVERY_BATCHING) ? ControlSettings.MAX_ROUND : Duration.ZERO;
+        credits = new DeliveryCredits(environment, membership, groups);
         channel = new HopChannel(environment, rpc, membership, groups);
         // The relay outbox does not linger, because the router already has.
         relayOutbox = new BatchOutbox(eventLoop, this::sendToRelay);
@@ -109,6 +112,10 @@ public final class DeliveryForwarder {
         metrics.registerCounter("delivery_requests", "Raft operations with deliveries that this node submitted", () ->
                 (double) operationCount);
         metrics.registerCounter("delivery_hop_retries", "Batches that this node sent again", () -> (double) retryCount);
+    }
+
+    public DeliveryCredits getCredits() {
+        return credits;
     }
 
     /** Sets the number of active nodes for which this node's grid gains a row. */
@@ -160,7 +167,13 @@ public final class DeliveryForwarder {
     void forwardToLeader(PendingBatch batch) {
         int partitionId = batch.getPartitionId();
         int leaderId = channel.getLeaderId(partitionId);
-        if (groups.isLocalLeader(partitionId) || leaderlessPartitionIds.get(partitionId) || isAvoided(leaderId)) {
+        if (groups.isLocalLeader(partitionId)) {
+            mergeBatch(batch);
+        } else if (credits.listLimitedPartitions().contains(partitionId)) {
+            // The limit names the leader, and an operation of this node would bypass the leader's queue.
+            leaderlessPartitionIds.clear(partitionId);
+            leaderOutbox.addBatch(leaderId, batch);
+        } else if (leaderlessPartitionIds.get(partitionId) || isAvoided(leaderId)) {
             mergeBatch(batch);
         } else {
             leaderOutbox.addBatch(leaderId, batch.withFailureListener(() -> markLeaderless(partitionId, leaderId)));
@@ -204,11 +217,8 @@ public final class DeliveryForwarder {
 
     private void replicateBatches(int partitionId, List<PendingBatch> batches) {
         if (groups.isLocalLeader(partitionId)) {
-            ProposalQueue queue = proposalQueuesByPartitionId.computeIfAbsent(partitionId, _ -> new ProposalQueue());
-            queue.addBatches(
-                    batches,
-                    hasHealthyFollower(partitionId),
-                    environment.getEventLoop().getNanoTime());
+            ProposalQueue queue = credits.getProposalQueue(partitionId);
+            batches.forEach(queue::addBatch);
             proposeBatches(partitionId, queue);
             return;
         }
@@ -218,42 +228,54 @@ public final class DeliveryForwarder {
             earlierBatches.addAll(batches);
             return;
         }
-        submitOperation(partitionId, batches, 0, isApplied -> {
+        int failureCount = failureCountsByPartitionId.getOrDefault(partitionId, 0);
+        Duration timeout = Duration.ofNanos(ControlSettings.BACKGROUND_RETRY.getTimeoutNanos(0, failureCount));
+        awaitOutcomes(submitOperation(partitionId, batches, timeout), partitionId, batches, isApplied -> {
+            failureCountsByPartitionId.put(partitionId, isApplied ? failureCount / 2 : failureCount + 1);
             waitingBatchesByPartitionId.remove(partitionId);
             releaseBatches(waitingBatches, isApplied);
             if (!isApplied) {
                 // One member per failure, so that an unavailable partition gets few requests.
                 List<Integer> memberIds =
                         membership.getMap().getGroupCopyset(partitionId).nodeIds();
-                confirmLeader(
-                        partitionId,
-                        memberIds.get(failureCountsByPartitionId.getOrDefault(partitionId, 0) % memberIds.size()));
+                confirmLeader(partitionId, memberIds.get((failureCount + 1) % memberIds.size()));
             }
         });
     }
 
-    private boolean hasHealthyFollower(int partitionId) {
-        return membership.getMap().getGroupCopyset(partitionId).nodeIds().stream()
-                .anyMatch(nodeId -> nodeId != environment.getNodeId()
-                        && !membership.getPeerHealth().isAvoided(nodeId));
-    }
-
+    /**
+     * An operation that times out stays in the Raft log, and its writers repeat it, so a slow partition would apply
+     * mostly duplicates. The leader therefore waits for as long as it leads. If it cannot commit, it steps down.
+     */
     private void proposeBatches(int partitionId, ProposalQueue queue) {
-        EventLoop eventLoop = environment.getEventLoop();
-        while (true) {
-            ProposalQueue.Proposal proposal = queue.startProposal(eventLoop.getNanoTime());
-            if (proposal == null) {
+        while (groups.isLocalLeader(partitionId)) {
+            List<PendingBatch> batches = queue.startProposal();
+            if (batches.isEmpty()) {
                 return;
             }
-            submitOperation(partitionId, proposal.batches(), queue.getLastLatencyNanos(), isApplied -> {
-                queue.endProposal(proposal, eventLoop.getNanoTime());
-                if (groups.isLocalLeader(partitionId)) {
-                    proposeBatches(partitionId, queue);
-                } else {
-                    releaseBatches(queue.removeWaitingBatches(), isApplied);
-                }
+            CompletableFuture<byte[]> result =
+                    submitOperation(partitionId, batches, LEADER_TIMEOUT).copy();
+            failAfterLeadership(partitionId, result);
+            awaitOutcomes(result, partitionId, batches, _ -> {
+                queue.endProposal(batches);
+                // After the outcomes, from which the controller computes the window.
+                environment.getEventLoop().execute(() -> proposeBatches(partitionId, queue));
             });
         }
+    }
+
+    private void failAfterLeadership(int partitionId, CompletableFuture<byte[]> result) {
+        EventLoop.Timer timer = environment
+                .getEventLoop()
+                .schedule(ControlSettings.BACKGROUND_RETRY.minTimeout().toNanos(), () -> {
+                    if (groups.isLocalLeader(partitionId)) {
+                        failAfterLeadership(partitionId, result);
+                    } else {
+                        result.completeExceptionally(
+                                new UnavailableException("this node no longer leads partitionId=" + partitionId));
+                    }
+                });
+        var _ = result.whenComplete((_, _) -> timer.cancel());
     }
 
     /** Ends the wait of {@code batches} for an operation on a partition that this node does not lead. */
@@ -264,31 +286,29 @@ public final class DeliveryForwarder {
                         : batch -> batch.onOutcome().accept(BatchOutcome.BATCH_FAILED));
     }
 
-    /** {@code onEnd} gets whether the operation was applied, before its batches get their outcomes. */
-    private void submitOperation(
-            int partitionId, List<PendingBatch> batches, long expectedNanos, Consumer<Boolean> onEnd) {
+    private CompletableFuture<byte[]> submitOperation(int partitionId, List<PendingBatch> batches, Duration timeout) {
         MergedBatches.Builder merged = MergedBatches.newBuilder();
         for (PendingBatch batch : batches) {
             merged.addBatches(batch.batch().getBatch());
         }
         operationCount++;
-        // A leader that cannot commit steps down by itself within twice the timeout.
-        int failureCount = Math.max(
-                groups.isLocalLeader(partitionId) ? 1 : 0, failureCountsByPartitionId.getOrDefault(partitionId, 0));
-        Duration timeout = Duration.ofNanos(
-                ControlSettings.BACKGROUND_RETRY.getTimeoutNanos((double) expectedNanos, failureCount));
+        return groups.replicate(
+                partitionId,
+                PartitionOperation.newBuilder()
+                        .setDeliveries(merged)
+                        .setFormatVersion(membership.getMap().formatVersion())
+                        .build()
+                        .toByteArray(),
+                timeout);
+    }
+
+    /** {@code onEnd} gets whether {@code operation} was applied, before its batches get their outcomes. */
+    private void awaitOutcomes(
+            CompletableFuture<byte[]> operation, int partitionId, List<PendingBatch> batches, Consumer<Boolean> onEnd) {
         Futures.handleResult(
                 environment,
-                groups.replicate(
-                        partitionId,
-                        PartitionOperation.newBuilder()
-                                .setDeliveries(merged)
-                                .setFormatVersion(membership.getMap().formatVersion())
-                                .build()
-                                .toByteArray(),
-                        timeout),
+                operation,
                 result -> {
-                    failureCountsByPartitionId.put(partitionId, failureCount / 2);
                     leaderlessPartitionIds.clear(partitionId);
                     onEnd.accept(true);
                     BatchOutcomes outcomes = Codec.decodeTrusted(BatchOutcomes::parseFrom, result);
@@ -297,7 +317,6 @@ public final class DeliveryForwarder {
                     }
                 },
                 _ -> {
-                    failureCountsByPartitionId.put(partitionId, failureCount + 1);
                     onEnd.accept(false);
                     batches.forEach(batch -> batch.onOutcome().accept(BatchOutcome.BATCH_FAILED));
                 });

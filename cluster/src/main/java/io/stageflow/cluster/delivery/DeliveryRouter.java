@@ -15,6 +15,7 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.Partitioning;
 import io.stageflow.cluster.partition.PartitionLayout;
 import io.stageflow.control.ControlSettings;
+import io.stageflow.control.admission.CreditBalance;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Sends delivery records to partitions until they are applied. Owned by the event loop.
@@ -39,12 +42,16 @@ import java.util.stream.Collectors;
  * the only layer that repeats a delivery, and a retry that waits for the next round adds no request.
  */
 public final class DeliveryRouter {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
-    static final long SLOW_PARTITION_AGE_NANOS = Duration.ofSeconds(1).toNanos();
+    /** Longer than an election, so that a failover causes no takeover. */
+    private static final long STALL_REPORT_NANOS = Duration.ofMillis(2500).toNanos();
 
-    /** Longer than an election, so that a failover refuses nothing. */
-    private static final long STALLED_PARTITION_AGE_NANOS =
-            Duration.ofMillis(2500).toNanos();
+    /** For delays that no member sees or reports: a broken path, a full outbox, or a leader without credits. */
+    private static final long STALL_REFUSAL_NANOS = Duration.ofMillis(3500).toNanos();
+
+    /** A node whose event loop has stopped for longer has missed the limits of that time. */
+    private static final long MAX_TICK_AGE_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** The first attempts may fail, because no relay knows a new partition's leader yet. */
     private static final int URGENT_ATTEMPTS_AFTER_SPLIT = 3;
@@ -93,20 +100,22 @@ public final class DeliveryRouter {
     private final EventLoop eventLoop;
     private final Membership membership;
     private final DeliveryForwarder forwarder;
+    private final DeliveryCredits credits;
     private final Map<Integer, PartitionQueue> queues = new HashMap<>();
     private final Set<PartitionQueue> nonEmptyQueues = new LinkedHashSet<>();
     private final Set<PartitionQueue> lingeringQueues = new LinkedHashSet<>();
     private final Set<PartitionQueue> urgentQueues = new LinkedHashSet<>();
 
-    /** The queues whose {@link DeliveryWindow} is limited. They may be empty. */
-    private final Set<PartitionQueue> limitedQueues = new LinkedHashSet<>();
-
     /** The newest floor of each node, by the count of floors that had been announced when it was. */
     private final TreeMap<Integer, StreamKey> floors = new TreeMap<>();
 
-    /** The partitions that are behind; see {@link #getLatenessNanos}. */
-    private volatile Map<Integer, Long> latenessNanosByPartition = Map.of();
+    /** The partitions whose oldest delivery is older than {@link #STALL_REFUSAL_NANOS}. */
+    private volatile Set<Integer> unresponsivePartitionIds = Set.of();
 
+    /** The partitions whose oldest delivery is older than {@link #STALL_REPORT_NANOS}, in ascending order. */
+    private List<Integer> stalledPartitionIds = List.of();
+
+    private volatile long lastTickNanos;
     private Partitioning partitioning;
     private boolean isRoundScheduled;
 
@@ -115,6 +124,8 @@ public final class DeliveryRouter {
         this.eventLoop = environment.getEventLoop();
         this.membership = membership;
         this.forwarder = forwarder;
+        credits = forwarder.getCredits();
+        lastTickNanos = eventLoop.getNanoTime();
         partitioning = membership.getMap().partitioning();
         membership.addMapListener(map -> replaceSplitQueues(map.partitioning()));
         Metrics metrics = environment.getMetrics();
@@ -127,14 +138,20 @@ public final class DeliveryRouter {
         metrics.registerGauge(
                 "delivery_behind_partitions",
                 "Partitions for which this node refuses new requests",
-                () -> latenessNanosByPartition.size());
+                () -> Stream.concat(unresponsivePartitionIds.stream(), credits.listLimitedPartitions().stream())
+                        .distinct()
+                        .filter(partitionId -> !hasCredit(partitionId, 0))
+                        .count());
     }
 
     /** Returns the route of a record that this node has just appended. The watermarks of its partitions wait for it. */
     public Route createOwnRoute(MessageId messageId, List<String> keys) {
         Route route = createRoute(messageId, keys);
         route.isOwn = true;
-        route.entries.values().forEach(entry -> entry.queue.addOwnEntry(entry));
+        for (PartitionQueue.Entry entry : route.entries.values()) {
+            entry.queue.addOwnEntry(entry);
+            credits.chargeCost(entry.queue.partitionId, entry.record.getKeysCount());
+        }
         return route;
     }
 
@@ -189,18 +206,26 @@ public final class DeliveryRouter {
     }
 
     /**
-     * Returns by how much the oldest delivery to the partition of {@code key} exceeds its age limit: 0 if the partition
-     * is not behind, and {@code Long.MAX_VALUE} if its queue is full. Thread-safe.
+     * Whether the partition of {@code key} can take another delivery. See {@link CreditBalance#hasCredit} for
+     * {@code preference}. Thread-safe.
      */
-    public long getLatenessNanos(String key) {
-        Map<Integer, Long> latenessNanos = latenessNanosByPartition;
-        return latenessNanos.isEmpty()
-                ? 0
-                : latenessNanos.getOrDefault(membership.getMap().findPartitionId(key), 0L);
+    public boolean hasCredit(String key, double preference) {
+        if (eventLoop.getNanoTime() - lastTickNanos > MAX_TICK_AGE_NANOS) {
+            return false;
+        }
+        return (unresponsivePartitionIds.isEmpty()
+                        && credits.listLimitedPartitions().isEmpty())
+                || hasCredit(membership.getMap().findPartitionId(key), preference);
     }
 
+    private boolean hasCredit(int partitionId, double preference) {
+        return !unresponsivePartitionIds.contains(partitionId) && credits.hasCredit(partitionId, preference);
+    }
+
+    /** Whether this node's deliveries to the partition are stalled, or its members limit its rate. */
     public boolean isPartitionBehind(int partitionId) {
-        return latenessNanosByPartition.containsKey(partitionId);
+        return stalledPartitionIds.contains(partitionId)
+                || credits.listLimitedPartitions().contains(partitionId);
     }
 
     /** Fails if an empty batch is late. Unlike an operation, it waits behind the batches of all writers. */
@@ -216,7 +241,7 @@ public final class DeliveryRouter {
             }
         }));
         eventLoop.schedule(
-                SLOW_PARTITION_AGE_NANOS,
+                PROBE_TIMEOUT.toNanos(),
                 () -> result.completeExceptionally(
                         new UnavailableException("deliveries queue at the leader of partitionId=" + partitionId)));
         return result;
@@ -224,55 +249,28 @@ public final class DeliveryRouter {
 
     /** Returns up to {@code maxCount} partitions to which this node's deliveries make no progress. */
     public List<Integer> listStalledPartitions(int maxCount) {
-        long nowNanos = eventLoop.getNanoTime();
-        return latenessNanosByPartition.keySet().stream()
-                .sorted()
-                .filter(partitionId -> getQueue(partitionId).getOldestAgeNanos(nowNanos) > STALLED_PARTITION_AGE_NANOS)
-                .limit(maxCount)
-                .toList();
+        return stalledPartitionIds.stream().limit(maxCount).toList();
     }
 
-    /**
-     * Marks the partitions whose oldest delivery is late, whose window is full, or that hold more than
-     * {@code maxQueuedCount} deliveries.
-     */
-    public void updateBehindPartitions(int maxQueuedCount) {
+    /** Updates the credits, and finds the partitions that make no progress. */
+    public void endTick() {
+        credits.endTick();
         long nowNanos = eventLoop.getNanoTime();
-        Map<Integer, Long> latenessNanos = new HashMap<>();
+        List<Integer> stalledIds = new ArrayList<>();
+        Set<Integer> unresponsiveIds = new HashSet<>();
         for (PartitionQueue queue : nonEmptyQueues) {
-            long maxAgeNanos = queue.isSlow() ? SLOW_PARTITION_AGE_NANOS : STALLED_PARTITION_AGE_NANOS;
-            long excessNanos = queue.getReadyCount() > maxQueuedCount
-                    ? Long.MAX_VALUE
-                    : queue.getOldestAgeNanos(nowNanos) - maxAgeNanos;
-            if (excessNanos > 0) {
-                latenessNanos.put(queue.partitionId, excessNanos);
+            long ageNanos = queue.getOldestAgeNanos(nowNanos);
+            if (ageNanos > STALL_REPORT_NANOS) {
+                stalledIds.add(queue.partitionId);
+                if (environment.getLoadMonitor().subtractDeliveryRoundTrips(ageNanos) > STALL_REFUSAL_NANOS) {
+                    unresponsiveIds.add(queue.partitionId);
+                }
             }
         }
-        limitedQueues.removeIf(queue -> queue.isReplaced || !queue.window.isLimited(nowNanos));
-        for (PartitionQueue queue : limitedQueues) {
-            if (queue.window.isFull(nowNanos, getQueueingNanos(queue, nowNanos), queue.getReadyCount())) {
-                latenessNanos.put(queue.partitionId, Long.MAX_VALUE);
-            }
-            if (queue.getReadyCount() == 0 && queue.window.tryStartProbe(nowNanos)) {
-                sendWindowProbe(queue);
-            }
-        }
-        latenessNanosByPartition = latenessNanos;
-    }
-
-    /** The empty batch takes the path of a delivery, so it shares requests and operations with other writers. */
-    private void sendWindowProbe(PartitionQueue queue) {
-        long dueNanos = computeDueNanos();
-        RoutedBatch batch =
-                RoutedBatch.newBuilder().setPartitionId(queue.partitionId).build();
-        Consumer<BatchOutcome> onOutcome = outcome -> {
-            long nowNanos = eventLoop.getNanoTime();
-            queue.window.endProbe(
-                    nowNanos,
-                    outcome != BatchOutcome.BATCH_FAILED,
-                    environment.getLoadMonitor().subtractDeliveryRoundTrips(nowNanos - dueNanos));
-        };
-        forwarder.submitBatch(new PendingBatch(batch, onOutcome), 0);
+        stalledIds.sort(null);
+        stalledPartitionIds = stalledIds;
+        unresponsivePartitionIds = unresponsiveIds;
+        lastTickNanos = nowNanos;
     }
 
     /** A delivery lingers for up to a round here, and normally for less than half of one at the later hops. */
@@ -357,6 +355,7 @@ public final class DeliveryRouter {
                 .setPartitionId(queue.partitionId)
                 .setBatch(batch.build().toByteString())
                 .setIsUrgent(isUrgent)
+                .setDeliveryCount(queue.countKeys(entryCount))
                 .addAllPushedRecords(forwarder.listPushedRecords(queue.partitionId, bodyReferences))
                 .build();
         Consumer<BatchOutcome> onOutcome = outcome -> {
@@ -367,9 +366,7 @@ public final class DeliveryRouter {
                 case BATCH_APPLIED, BATCH_APPLIED_WITH_DUPLICATES -> {
                     queue.failureCount = 0;
                     queue.appliedFloorCount = floorCount;
-                    updateWindow(queue);
-                    queue.completeEntries(
-                            entryCount, outcome == BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES, eventLoop.getNanoTime());
+                    queue.completeEntries(entryCount, outcome == BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES);
                     scheduleFlush(queue);
                 }
                 default ->
@@ -379,20 +376,6 @@ public final class DeliveryRouter {
             }
         };
         forwarder.submitBatch(new PendingBatch(routedBatch, onOutcome), queue.failureCount);
-    }
-
-    private void updateWindow(PartitionQueue queue) {
-        long nowNanos = eventLoop.getNanoTime();
-        queue.window.recordRequest(
-                nowNanos, getQueueingNanos(queue, nowNanos), queue.getReadyCount(), environment.getRandom());
-        if (queue.window.isLimited(nowNanos)) {
-            limitedQueues.add(queue);
-        }
-    }
-
-    /** Returns the age of the oldest delivery of {@code queue}, without linger and network time. */
-    private long getQueueingNanos(PartitionQueue queue, long nowNanos) {
-        return environment.getLoadMonitor().subtractDeliveryRoundTrips(queue.getOldestAgeNanos(nowNanos));
     }
 
     /** Names the partitions of {@code keys} that are behind, or else all of them, with their nodes. */

@@ -59,7 +59,6 @@ final class PartitionQueue {
     }
 
     final int partitionId;
-    final DeliveryWindow window = new DeliveryWindow();
 
     /** Whether the queue waits for a response or a backoff. */
     boolean isBusy;
@@ -82,7 +81,6 @@ final class PartitionQueue {
     private final ArrayDeque<Entry> ownEntries = new ArrayDeque<>();
 
     private @Nullable MessageId lastOwnMessageId;
-    private int lateRequestCount;
     private long readyBytes;
     private int awaitedCount;
     private int takenOverCount;
@@ -152,9 +150,12 @@ final class PartitionQueue {
         return readyEntries.isEmpty() ? 0 : nowNanos - readyEntries.element().dueNanos;
     }
 
-    /** Whether several requests in a row were late; an election delays only two. */
-    boolean isSlow() {
-        return lateRequestCount > 2;
+    /** Returns the keys of the first {@code entryCount} entries. */
+    int countKeys(int entryCount) {
+        return readyEntries.stream()
+                .limit(entryCount)
+                .mapToInt(entry -> entry.record.getKeysCount())
+                .sum();
     }
 
     /**
@@ -197,10 +198,8 @@ final class PartitionQueue {
         return entryCount;
     }
 
-    void completeEntries(int entryCount, boolean hasDuplicates, long nowNanos) {
+    void completeEntries(int entryCount, boolean hasDuplicates) {
         hasMovedEntries = false;
-        lateRequestCount =
-                getOldestAgeNanos(nowNanos) > DeliveryRouter.SLOW_PARTITION_AGE_NANOS / 2 ? lateRequestCount + 1 : 0;
         for (int index = 0; index < entryCount; index++) {
             Entry entry = readyEntries.remove();
             countEntry(entry, -1);

@@ -10,6 +10,11 @@ record PendingBatch(RoutedBatch batch, Consumer<BatchOutcome> onOutcome) {
         return batch.getPartitionId();
     }
 
+    /** A batch that does not state its deliveries counts as one, unless it is empty. */
+    int getDeliveryCount() {
+        return Math.max(batch.getDeliveryCount(), batch.getBatch().isEmpty() ? 0 : 1);
+    }
+
     /** Returns a copy that runs {@code listener} before it reports a failure. */
     PendingBatch withFailureListener(Runnable listener) {
         return new PendingBatch(batch, outcome -> {

@@ -1,95 +1,92 @@
 package io.stageflow.cluster.delivery;
 
-import java.time.Duration;
+import io.stageflow.cluster.keyed.proto.BatchOutcome;
+import io.stageflow.cluster.keyed.proto.RoutedBatch;
+import io.stageflow.cluster.partition.AppliedRecordFilter;
+import io.stageflow.control.admission.CreditController;
+import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.scheduler.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The batches that a partition's leader has yet to propose, in arrival order. Owned by the event loop.
  *
- * <p>An operation that times out stays in the Raft log, and its writers repeat it. If the log were the queue of a slow
- * partition, every operation would time out, and the partition would apply mostly duplicates. After a slow commit, the
- * leader therefore limits its outstanding bytes. The other batches wait here, without a timeout.
+ * <p>The Raft log is a bad queue for a slow partition: a follower that applies a large entry misses its heartbeats, and
+ * after each election the writers repeat all that was in the log. Takeovers of slow writers repeat deliveries too, so a
+ * slow partition's leader drops those that have been applied while they waited here.
  */
 final class ProposalQueue {
-    private static final long SLOW_COMMIT_NANOS = Duration.ofSeconds(2).toNanos();
-    private static final int MIN_LIMIT_BYTES = 32 << 10;
-
-    /**
-     * The limit grows with time and not with commits, because a follower acknowledges an entry before it applies it.
-     */
-    private static final long LIMIT_DOUBLING_NANOS = Duration.ofSeconds(5).toNanos();
-
-    /** One operation. */
-    record Proposal(long startNanos, int sizeBytes, List<PendingBatch> batches) {}
-
+    final CreditController controller;
+    private final Clock clock;
+    private final Supplier<@Nullable KeyValueReader> stateSupplier;
     private final ArrayDeque<PendingBatch> waitingBatches = new ArrayDeque<>();
-    private final ArrayDeque<Proposal> outstandingProposals = new ArrayDeque<>();
-    private long outstandingBytes;
-    private @Nullable Long limitStartNanos;
-    private boolean hadHealthyFollower = true;
-    private long lastLatencyNanos;
+    private long proposedCost;
 
-    /** A leader that has just replaced a slow one has no commit to go by, so the limit also follows its followers. */
-    void addBatches(List<PendingBatch> batches, boolean hasHealthyFollower, long nowNanos) {
-        waitingBatches.addAll(batches);
-        if (hadHealthyFollower && !hasHealthyFollower) {
-            limitStartNanos = nowNanos;
-        }
-        hadHealthyFollower = hasHealthyFollower;
+    ProposalQueue(Clock clock, Supplier<@Nullable KeyValueReader> stateSupplier) {
+        this.stateSupplier = stateSupplier;
+        this.clock = clock;
+        controller = new CreditController(clock.getNanoTime());
     }
 
-    /** Returns the next operation, or null if there is none or it must wait for an outstanding one. */
-    @Nullable
-    Proposal startProposal(long nowNanos) {
-        double freeBytes = getLimitBytes(nowNanos) - (double) outstandingBytes;
-        Proposal oldest = outstandingProposals.peek();
-        if (waitingBatches.isEmpty()
-                || (oldest != null
-                        && (getNextSizeBytes() > freeBytes || nowNanos - oldest.startNanos() > SLOW_COMMIT_NANOS))) {
-            return null;
-        }
-        double maxSizeBytes = Math.min(BatchOutbox.MAX_REQUEST_SIZE_BYTES, freeBytes);
+    void addBatch(PendingBatch batch) {
+        CreditController.Work work = controller.addWork(clock.getNanoTime(), batch.getDeliveryCount());
+        waitingBatches.add(new PendingBatch(batch.batch(), outcome -> {
+            if (outcome == BatchOutcome.BATCH_REJECTED) {
+                controller.rejectWork(work, clock.getNanoTime());
+            } else {
+                // Duplicates are cheaper than deliveries, so they would overstate the apply rate.
+                controller.removeWork(work, clock.getNanoTime(), outcome == BatchOutcome.BATCH_APPLIED);
+            }
+            batch.onOutcome().accept(outcome);
+        }));
+    }
+
+    /** Returns the batches of the next operation, or none if the controller's window is full. */
+    List<PendingBatch> startProposal() {
+        double windowCost = controller.getWindowCost(clock.getNanoTime());
         List<PendingBatch> batches = new ArrayList<>();
         int sizeBytes = 0;
-        do {
-            sizeBytes += getNextSizeBytes();
-            batches.add(waitingBatches.remove());
-        } while (!waitingBatches.isEmpty() && sizeBytes + getNextSizeBytes() <= maxSizeBytes);
-        outstandingBytes += sizeBytes;
-        outstandingProposals.add(new Proposal(nowNanos, sizeBytes, batches));
-        return outstandingProposals.getLast();
-    }
-
-    /** Records that {@code proposal} was applied or has timed out. */
-    void endProposal(Proposal proposal, long nowNanos) {
-        outstandingProposals.remove(proposal);
-        outstandingBytes -= proposal.sizeBytes();
-        lastLatencyNanos = nowNanos - proposal.startNanos();
-        if (lastLatencyNanos > SLOW_COMMIT_NANOS) {
-            limitStartNanos = nowNanos;
+        for (PendingBatch next = waitingBatches.peek(); next != null; next = waitingBatches.peek()) {
+            sizeBytes += next.batch().getSerializedSize();
+            if ((proposedCost > 0 && (double) (proposedCost + next.getDeliveryCount()) > windowCost)
+                    || (!batches.isEmpty() && sizeBytes > BatchOutbox.MAX_REQUEST_SIZE_BYTES)) {
+                break;
+            }
+            waitingBatches.remove();
+            batches.add(windowCost == CreditController.UNLIMITED ? next : removeDuplicates(next));
+            proposedCost += batches.getLast().getDeliveryCount();
         }
-    }
-
-    long getLastLatencyNanos() {
-        return lastLatencyNanos;
-    }
-
-    List<PendingBatch> removeWaitingBatches() {
-        List<PendingBatch> batches = List.copyOf(waitingBatches);
-        waitingBatches.clear();
         return batches;
     }
 
-    private double getLimitBytes(long nowNanos) {
-        return limitStartNanos == null
-                ? Double.POSITIVE_INFINITY
-                : MIN_LIMIT_BYTES * Math.pow(2, (double) (nowNanos - limitStartNanos) / (double) LIMIT_DOUBLING_NANOS);
+    private PendingBatch removeDuplicates(PendingBatch batch) {
+        KeyValueReader state = stateSupplier.get();
+        RoutedBatch filtered =
+                state == null ? batch.batch() : AppliedRecordFilter.removeAppliedRecords(state, batch.batch());
+        if (filtered.equals(batch.batch())) {
+            return batch;
+        }
+        return new PendingBatch(
+                filtered,
+                outcome -> batch.onOutcome()
+                        .accept(
+                                outcome == BatchOutcome.BATCH_APPLIED
+                                        ? BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES
+                                        : outcome));
     }
 
-    private int getNextSizeBytes() {
-        return waitingBatches.element().batch().getSerializedSize();
+    void endProposal(List<PendingBatch> batches) {
+        batches.forEach(batch -> proposedCost -= batch.getDeliveryCount());
+    }
+
+    /** Fails the waiting batches, so that their writers look for the new leader. */
+    void close() {
+        List<PendingBatch> batches = List.copyOf(waitingBatches);
+        waitingBatches.clear();
+        batches.forEach(batch -> batch.onOutcome().accept(BatchOutcome.BATCH_FAILED));
     }
 }

@@ -102,6 +102,11 @@ final class AdmissionWindow {
         return controller.isOverloaded();
     }
 
+    /** Thread-safe. */
+    boolean exceedsKeyShare(String key) {
+        return keyShares.exceedsShare(key);
+    }
+
     /** Returns false if {@code key} has had its share, and other requests need the capacity. Thread-safe. */
     boolean admitKey(String key) {
         if (keyShares.exceedsShare(key) && !admitPriority(OVER_SHARE_KEY_PRIORITY)) {

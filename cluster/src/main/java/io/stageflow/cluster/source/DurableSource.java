@@ -40,11 +40,6 @@ import org.jspecify.annotations.Nullable;
 public final class DurableSource {
     static final double ORDINARY_PRIORITY = 1;
 
-    /** The deliveries that may wait for one partition, in windows. That covers their linger and an election. */
-    private static final int MAX_PARTITION_WINDOW_COUNT = 16;
-
-    private static final int MIN_PARTITION_QUEUE_LIMIT = 512;
-
     private final ExecutionContext context;
     private final AdmissionWindow window;
     private final BodyMemory memory;
@@ -140,9 +135,7 @@ public final class DurableSource {
                 memory.getLoad(),
                 context.pipeline().getBlockingNanos(),
                 deferredPressure);
-        context.router()
-                .updateBehindPartitions(
-                        Math.max(MIN_PARTITION_QUEUE_LIMIT, MAX_PARTITION_WINDOW_COUNT * window.getSize()));
+        context.router().endTick();
         closedReason =
                 context.pipeline().isAvailable() ? context.log().checkWritable() : OverloadReason.STAGE_UNAVAILABLE;
         isNeededForMajority = health.hasAvoidedPartner();
@@ -195,11 +188,8 @@ public final class DurableSource {
         if (!isPartitionRefusalEnabled) {
             return null;
         }
-        double lateness = (double) context.environment()
-                        .getLoadMonitor()
-                        .subtractDeliveryRoundTrips(context.router().getLatenessNanos(key))
-                / ControlSettings.PARTITION_LATENESS_PER_PRIORITY_NANOS;
-        if (lateness > 0 && priority <= Math.max(ORDINARY_PRIORITY, getLoad()) + lateness) {
+        double preference = window.exceedsKeyShare(key) ? -1 : priority - Math.max(ORDINARY_PRIORITY, getLoad());
+        if (!context.router().hasCredit(key, preference)) {
             return countRefusal(OverloadReason.PARTITION_BEHIND);
         }
         return window.admitKey(key) ? null : countRefusal(OverloadReason.KEY_FLOODED);

@@ -6,7 +6,6 @@ import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Source;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.SimulatedProcess;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -46,7 +45,6 @@ class ColdClusterStormTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "KB17", message = "share of the onset that is undelivered after 30 s")
     void deliversTheOnsetWithinThirtySecondsOnColdNodes() {
         assertOnsetIsDelivered(4, 3, 2, 1.5, 1);
     }

@@ -31,6 +31,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** A simulated cluster under open-loop load, whose stateless stage the test defines. */
@@ -61,6 +62,7 @@ final class LoadFixture {
     final Map<Integer, Long> undeliveredAcknowledgmentNanos = new HashMap<>();
     final Set<Integer> fallbackIds = new HashSet<>();
     Supplier<String> keys;
+    ToDoubleFunction<String> keyPriority = _ -> 1;
     double maxLoad = 1;
     int entryNodeCount;
     int lastRequestId;
@@ -141,7 +143,7 @@ final class LoadFixture {
 
     private void submitRequest(Source<Integer> source, String key, int requestId) {
         period.offeredCounts.merge(key, 1, Integer::sum);
-        if (source.checkKey(key) == null
+        if (source.checkKey(key, keyPriority.applyAsDouble(key)) == null
                 && (reusesSessions ? sessions.computeIfAbsent(source, Source::openSession) : source.openSession())
                                 .admitRequest(0, maxLoad)
                         instanceof Admission.Admitted<Integer>(var upload)) {

@@ -196,23 +196,6 @@ class OverloadTest {
     }
 
     @Test
-    void latePartitionRefusesOrdinaryRequestsBeforePreferredOnes() {
-        LoadFixture fixture = createFixture(9);
-        fixture.keys = () -> "key";
-        List<Integer> memberIds =
-                fixture.map.getGroupCopyset(fixture.map.findPartitionId("key")).nodeIds();
-        memberIds
-                .subList(0, 2)
-                .forEach(nodeId -> fixture.cluster.getMachine(nodeId).kill());
-        Source<Integer> source = fixture.cluster.getNode(memberIds.getLast()).getSource();
-        fixture.runLoad(100, 4);
-        assertThat(source.checkKey("key")).isEqualTo(OverloadReason.PARTITION_BEHIND);
-        assertThat(source.checkKey("key", 2)).isNull();
-        fixture.runLoad(100, 3);
-        assertThat(source.checkKey("key", 2)).isEqualTo(OverloadReason.PARTITION_BEHIND);
-    }
-
-    @Test
     void partitionWithoutMajorityDelaysOnlyItsOwnKeys() {
         LoadFixture fixture = createFixture(9);
         List<Integer> pausedNodeIds = fixture.map.getGroupCopyset(0).nodeIds().subList(0, 2);

@@ -2,10 +2,11 @@ package io.stageflow.simulation.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.simulation.SimulatedProcess;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -46,13 +47,45 @@ class SlowCopysetTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "KB30", message = "oldest request of the onset")
     void appliesTheRequestsOfTheOnsetWithinThirtySeconds() {
         int requestRate = 15 * SLOW_APPLY_RATE;
         slowDownTwoMembers(requestRate);
         assertThat(measureOldestSeconds(requestRate, 33))
                 .as("oldest request of the onset")
                 .isLessThan(30);
+    }
+
+    @Test
+    void grantsItsRateToPreferredRequestsFirst() {
+        slowDownTwoMembers(3 * SLOW_APPLY_RATE);
+        fixture.runLoad(3 * SLOW_APPLY_RATE, 20);
+        Predicate<String> isPreferred = key -> key.hashCode() % 8 == 0;
+        fixture.keyPriority = key -> isPreferred.test(key) ? 2 : 1;
+        LoadFixture.Period period = fixture.runLoad(3 * SLOW_APPLY_RATE, 30);
+        assertThat(period.getAdmittedShare(isPreferred))
+                .isGreaterThan(2 * period.getAdmittedShare(isPreferred.negate()));
+    }
+
+    @Test
+    void refusesEveryPriorityOnAllNodesSoonAfterTheMajorityIsLost() {
+        listTwoMembers().forEach(nodeId -> fixture.cluster.getMachine(nodeId).kill());
+        fixture.simulation.advanceTime(Duration.ofSeconds(2));
+        assertThat(fixture.cluster.listRunningNodes())
+                .allMatch(node -> node.getSource().checkKey("key", 2) == OverloadReason.PARTITION_BEHIND);
+    }
+
+    @Test
+    void leaderOverridesAMemberThatIsCutOffFromTheOthers() {
+        int isolatedId = fixture.map.getGroupCopyset(partitionId).nodeIds().getLast();
+        for (int nodeId : listTwoMembers()) {
+            fixture.cluster.getNetwork().setLinkBlocked(isolatedId, nodeId, true);
+            fixture.cluster.getNetwork().setLinkBlocked(nodeId, isolatedId, true);
+        }
+        fixture.runLoad(100, 5);
+        for (int second = 0; second < 15; second++) {
+            fixture.runLoad(100, 1);
+            assertThat(fixture.cluster.sumMetric("delivery_limited_partitions")).isZero();
+        }
     }
 
     @Test

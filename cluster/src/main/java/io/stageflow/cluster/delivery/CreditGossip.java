@@ -1,0 +1,147 @@
+package io.stageflow.cluster.delivery;
+
+import io.stageflow.cluster.execution.proto.CreditLimit;
+import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.control.admission.CreditController;
+import io.stageflow.core.scheduler.EventLoop;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads the limits of partitions to all nodes. Owned by the event loop.
+ *
+ * <p>A node passes each new version on once, with its next heartbeat to each partner. That needs no request of its own,
+ * and five heartbeats reach 1,000 nodes. A partition without a limit causes no traffic. Every limit expires unless its
+ * origin repeats it, so a lost or stale one is wrong for seconds only.
+ *
+ * <p>A partition has up to two limits, and its leader's overrides that of a follower. Each names the leader, so that no
+ * node needs to ask the members of a slow partition.
+ */
+final class CreditGossip {
+    /** Bounds a heartbeat at about 1.5 KB more. The lowest rates come first. */
+    private static final int MAX_LIMIT_COUNT_PER_HEARTBEAT = 64;
+
+    private static final long REPEAT_INTERVAL_NANOS = 600_000_000;
+    private static final int LIFETIME_MILLIS = 4000;
+
+    /** A leader that has stopped must not override its follower for long. */
+    private static final int UNLIMITED_LIFETIME_MILLIS = 2000;
+
+    /** A smaller change of a rate waits for the repetition. */
+    private static final double SIGNIFICANT_CHANGE = 0.25;
+
+    private static final class Entry {
+        final CreditLimit limit;
+        final long receivedNanos;
+        final Set<Integer> informedNodeIds = new HashSet<>();
+
+        Entry(CreditLimit limit, long receivedNanos) {
+            this.limit = limit;
+            this.receivedNanos = receivedNanos;
+        }
+
+        long getRemainingMillis(long nowNanos) {
+            return limit.getRemainingMillis() - TimeUnit.NANOSECONDS.toMillis(nowNanos - receivedNanos);
+        }
+    }
+
+    private final EventLoop clock;
+    private final RaftGroups groups;
+    private final Map<Integer, Entry> entriesByKey = new TreeMap<>();
+
+    CreditGossip(EventLoop clock, RaftGroups groups) {
+        this.groups = groups;
+        this.clock = clock;
+    }
+
+    /**
+     * Sets the rate that this node grants as the partition's leader or follower. An unlimited rate is spread only while
+     * it has another to override.
+     */
+    void publishRate(int partitionId, boolean isLeader, double rate) {
+        if (rate == CreditController.UNLIMITED
+                && !isLimited(findEntry(partitionId, false))
+                && !(isLeader && isLimited(findEntry(partitionId, true)))) {
+            return;
+        }
+        Entry previous = findEntry(partitionId, isLeader);
+        if (previous != null
+                && clock.getNanoTime() - previous.receivedNanos < REPEAT_INTERVAL_NANOS
+                && rate <= previous.limit.getRate() * (1 + SIGNIFICANT_CHANGE)
+                && rate >= previous.limit.getRate() * (1 - SIGNIFICANT_CHANGE)) {
+            return;
+        }
+        storeLimit(CreditLimit.newBuilder()
+                .setPartitionId(partitionId)
+                .setIsFromLeader(isLeader)
+                .setVersion(Math.max(clock.getEpochMillis(), previous == null ? 0 : previous.limit.getVersion() + 1))
+                .setLeaderId(groups.getLeaderHint(partitionId))
+                .setLeaderTerm(groups.getLeaderTerm(partitionId))
+                .setRate((float) rate)
+                .setRemainingMillis(rate == CreditController.UNLIMITED ? UNLIMITED_LIFETIME_MILLIS : LIFETIME_MILLIS)
+                .build());
+    }
+
+    /** Removes the expired limits, and returns the rates of the limited partitions. */
+    Map<Integer, Double> listRates() {
+        long nowNanos = clock.getNanoTime();
+        entriesByKey.values().removeIf(entry -> entry.getRemainingMillis(nowNanos) <= 0);
+        Map<Integer, Double> rates = new HashMap<>();
+        // In the order of the keys, a leader's limit follows its follower's.
+        entriesByKey.values().forEach(entry -> rates.put(entry.limit.getPartitionId(), (double) entry.limit.getRate()));
+        rates.values().removeIf(rate -> rate == CreditController.UNLIMITED);
+        return rates;
+    }
+
+    /** Returns the limits for the next heartbeat to {@code partnerId}. */
+    List<CreditLimit> takeNewLimits(int partnerId) {
+        long nowNanos = clock.getNanoTime();
+        List<Entry> newEntries = entriesByKey.values().stream()
+                .filter(entry -> !entry.informedNodeIds.contains(partnerId) && entry.getRemainingMillis(nowNanos) > 0)
+                .sorted(Comparator.comparingDouble(entry -> entry.limit.getRate()))
+                .limit(MAX_LIMIT_COUNT_PER_HEARTBEAT)
+                .toList();
+        newEntries.forEach(entry -> entry.informedNodeIds.add(partnerId));
+        return newEntries.stream()
+                .map(entry -> entry.limit.toBuilder()
+                        .setRemainingMillis((int) entry.getRemainingMillis(nowNanos))
+                        .build())
+                .toList();
+    }
+
+    void mergeLimit(int partnerId, CreditLimit limit) {
+        Entry entry = findEntry(limit.getPartitionId(), limit.getIsFromLeader());
+        if (entry == null || limit.getVersion() > entry.limit.getVersion()) {
+            entry = storeLimit(limit);
+            groups.recordLeader(limit.getPartitionId(), limit.getLeaderId(), limit.getLeaderTerm());
+        }
+        if (limit.getVersion() == entry.limit.getVersion()) {
+            entry.informedNodeIds.add(partnerId);
+        }
+    }
+
+    private Entry storeLimit(CreditLimit limit) {
+        Entry entry = new Entry(limit, clock.getNanoTime());
+        entriesByKey.put(createKey(limit.getPartitionId(), limit.getIsFromLeader()), entry);
+        return entry;
+    }
+
+    private @Nullable Entry findEntry(int partitionId, boolean isFromLeader) {
+        return entriesByKey.get(createKey(partitionId, isFromLeader));
+    }
+
+    private static boolean isLimited(@Nullable Entry entry) {
+        return entry != null && entry.limit.getRate() != CreditController.UNLIMITED;
+    }
+
+    private static int createKey(int partitionId, boolean isFromLeader) {
+        return 2 * partitionId + (isFromLeader ? 1 : 0);
+    }
+}

@@ -1,0 +1,164 @@
+package io.stageflow.cluster.delivery;
+
+import io.stageflow.cluster.execution.proto.CreditLimit;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.control.admission.CreditBalance;
+import io.stageflow.control.admission.CreditController;
+import io.stageflow.control.peer.PeerHealth;
+import io.stageflow.core.scheduler.EventLoop;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Bounds the undelivered work of each partition by what it is measured to apply. Owned by the event loop, except where
+ * noted.
+ *
+ * <p>A leader computes its partition's rate ({@link CreditController}), all nodes learn of it ({@link CreditGossip}),
+ * and each admits an equal part ({@link CreditBalance}). A leader that is slow or down may say nothing, so a healthy
+ * follower grants a rate of 0 while both other members are. Credits affect admission only, never safety.
+ */
+public final class DeliveryCredits {
+    /** An operation takes one round trip, and may wait for the previous one. */
+    private static final int OPERATION_ROUND_TRIP_COUNT = 2;
+
+    private final NodeEnvironment environment;
+    private final EventLoop clock;
+    private final Membership membership;
+    private final RaftGroups groups;
+    private final CreditGossip gossip;
+    private final Map<Integer, ProposalQueue> queuesByPartitionId = new HashMap<>();
+
+    /** The partitions of which this process has known a leader. Before that, their other members may be starting. */
+    private final BitSet startedPartitionIds = new BitSet();
+
+    /** The limited partitions. The map is replaced, never changed. */
+    private volatile Map<Integer, CreditBalance> balancesByPartitionId = Map.of();
+
+    private long writerCount;
+
+    DeliveryCredits(NodeEnvironment environment, Membership membership, RaftGroups groups) {
+        this.environment = environment;
+        this.clock = environment.getEventLoop();
+        this.membership = membership;
+        this.groups = groups;
+        gossip = new CreditGossip(clock, groups);
+        countWriters(membership.getMap());
+        membership.addMapListener(this::countWriters);
+        environment
+                .getMetrics()
+                .registerGauge(
+                        "delivery_limited_partitions",
+                        "Partitions for which this node admits a limited rate",
+                        () -> balancesByPartitionId.size());
+    }
+
+    /** See {@link CreditBalance#hasCredit}. Thread-safe. */
+    boolean hasCredit(int partitionId, double preference) {
+        CreditBalance balance = balancesByPartitionId.get(partitionId);
+        return balance == null || balance.hasCredit(preference);
+    }
+
+    /** Returns the partitions whose rate is limited. Thread-safe. */
+    Set<Integer> listLimitedPartitions() {
+        return balancesByPartitionId.keySet();
+    }
+
+    void chargeCost(int partitionId, int deliveryCount) {
+        CreditBalance balance = balancesByPartitionId.get(partitionId);
+        if (balance != null) {
+            balance.chargeCost(deliveryCount);
+        }
+    }
+
+    /** Returns the limits for the next heartbeat to {@code partnerId}. */
+    public List<CreditLimit> takeNewLimits(int partnerId) {
+        return gossip.takeNewLimits(partnerId);
+    }
+
+    public void mergeLimits(int partnerId, List<CreditLimit> limits) {
+        // The partner's map may be newer.
+        int partitionCount = membership.getMap().getPartitionCount();
+        limits.stream()
+                .filter(limit -> limit.getPartitionId() < partitionCount)
+                .forEach(limit -> gossip.mergeLimit(partnerId, limit));
+    }
+
+    void endTick() {
+        for (int partitionId : List.copyOf(queuesByPartitionId.keySet())) {
+            if (!groups.isLocalLeader(partitionId)) {
+                queuesByPartitionId.remove(partitionId).close();
+            }
+        }
+        for (int groupId : groups.listLocalGroups()) {
+            if (groupId != ClusterMap.MAP_GROUP_ID) {
+                publishRate(groupId);
+            }
+        }
+        long nowNanos = clock.getNanoTime();
+        Map<Integer, CreditBalance> balances = new HashMap<>();
+        gossip.listRates().forEach((partitionId, rate) -> {
+            CreditBalance previous = balancesByPartitionId.get(partitionId);
+            CreditBalance balance = previous != null ? previous : new CreditBalance(nowNanos, environment.getRandom());
+            balance.updateRate(nowNanos, rate / (double) writerCount);
+            balances.put(partitionId, balance);
+        });
+        balancesByPartitionId = balances;
+    }
+
+    private void publishRate(int partitionId) {
+        boolean isDegraded = isDegraded(partitionId);
+        if (groups.isLocalLeader(partitionId)) {
+            CreditController controller = getProposalQueue(partitionId).controller;
+            if (balancesByPartitionId.containsKey(partitionId)) {
+                controller.suspectBacklog(clock.getNanoTime());
+            }
+            long networkNanos =
+                    OPERATION_ROUND_TRIP_COUNT * environment.getLoadMonitor().getRoundTripNanos();
+            gossip.publishRate(partitionId, true, controller.updateRate(clock.getNanoTime(), isDegraded, networkNanos));
+        } else if (isDegraded
+                && startedPartitionIds.get(partitionId)
+                && !membership.getPeerHealth().isSlow(environment.getNodeId())) {
+            gossip.publishRate(partitionId, false, 0);
+        }
+        if (groups.getLeaderTerm(partitionId) > 0) {
+            startedPartitionIds.set(partitionId);
+        }
+    }
+
+    /** Returns the queue of a partition that this node leads. */
+    ProposalQueue getProposalQueue(int partitionId) {
+        return queuesByPartitionId.computeIfAbsent(partitionId, _ -> {
+            ProposalQueue queue = new ProposalQueue(clock, () -> groups.getLocalState(partitionId));
+            if (isDegraded(partitionId) || balancesByPartitionId.containsKey(partitionId)) {
+                queue.controller.suspectBacklog(clock.getNanoTime());
+            }
+            return queue;
+        });
+    }
+
+    /** Whether all other members are slow or suspected. */
+    private boolean isDegraded(int partitionId) {
+        PeerHealth health = membership.getPeerHealth();
+        for (int nodeId : membership.getMap().getGroupCopyset(partitionId).nodeIds()) {
+            if (nodeId != environment.getNodeId() && !health.isAvoided(nodeId)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void countWriters(ClusterMap map) {
+        writerCount = Math.max(
+                1,
+                map.nodes().values().stream()
+                        .filter(node -> node.state() == NodeInfo.State.ACTIVE)
+                        .count());
+    }
+}

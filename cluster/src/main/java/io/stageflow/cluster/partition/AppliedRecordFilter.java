@@ -1,0 +1,49 @@
+package io.stageflow.cluster.partition;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.keyed.proto.DeliveryBatch;
+import io.stageflow.cluster.keyed.proto.DeliveryRecord;
+import io.stageflow.cluster.keyed.proto.RoutedBatch;
+import io.stageflow.cluster.keyed.proto.StreamDeliveries;
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.util.SequenceSet;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** Keeps duplicates out of a partition's Raft log. The state machine still recognizes those that remain (I6). */
+public final class AppliedRecordFilter {
+    private AppliedRecordFilter() {}
+
+    /**
+     * Returns {@code routed} without the records that the committed {@code state} has applied, or itself if there are
+     * none. Its watermark and floors stay.
+     */
+    public static RoutedBatch removeAppliedRecords(KeyValueReader state, RoutedBatch routed) {
+        ByteString encoded = routed.getBatch();
+        DeliveryBatch.Builder batch = Codec.decodeTrusted(DeliveryBatch::parseFrom, encoded.toByteArray()).toBuilder();
+        int deliveryCount = 0;
+        boolean hasDuplicates = false;
+        for (StreamDeliveries.Builder deliveries : batch.getStreamsBuilderList()) {
+            SequenceSet applied;
+            try {
+                applied = KeyedStateMachine.readAppliedSequences(state, deliveries.getStream());
+            } catch (UncheckedIOException _) {
+                return routed; // The replica handles the failure when it applies the batch.
+            }
+            List<DeliveryRecord> records = deliveries.getRecordsList().stream()
+                    .filter(record -> !applied.contains(record.getSequence()))
+                    .toList();
+            hasDuplicates |= records.size() < deliveries.getRecordsCount();
+            deliveryCount +=
+                    records.stream().mapToInt(DeliveryRecord::getKeysCount).sum();
+            deliveries.clearRecords().addAllRecords(records);
+        }
+        return hasDuplicates
+                ? routed.toBuilder()
+                        .setBatch(batch.build().toByteString())
+                        .setDeliveryCount(deliveryCount)
+                        .build()
+                : routed;
+    }
+}
