@@ -2,7 +2,6 @@ package io.stageflow.server.config;
 
 import io.stageflow.cluster.transport.NettyTransport;
 import java.io.IOException;
-import java.io.StringReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -17,7 +16,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -44,28 +42,25 @@ public final class Settings {
 
     public static Settings readFile(Path file) {
         Settings settings = new Settings(file);
-        Properties properties = new Properties() {
-            @Override
-            public synchronized Object put(Object key, Object value) {
-                settings.addValue(
-                        key.toString().toLowerCase(Locale.ROOT),
-                        value.toString().strip());
-                return value;
-            }
-        };
         try {
             String text = Files.readString(file);
             if (text.indexOf(0) >= 0) {
                 throw new IOException("it has NUL characters, as UTF-16 does");
             }
-            properties.load(new StringReader(text.replace("\uFEFF", "").replace('\u00A0', ' ')));
-        } catch (IOException | IllegalArgumentException exception) {
+            SettingsSyntax.parseText(text, settings::addValue);
+        } catch (IOException exception) {
             throw new UserError("cannot read " + file + " as a UTF-8 configuration file: " + exception, exception);
         }
         return settings;
     }
 
-    private void addValue(String key, String value) {
+    private void addValue(String key, String text) {
+        String value;
+        try {
+            value = SettingsSyntax.decodeValue(text, isSecret(key));
+        } catch (IllegalArgumentException failure) {
+            throw new UserError(describeProblem(key, text, String.valueOf(failure.getMessage())), failure);
+        }
         String earlierValue = values.put(key, value);
         if (earlierValue != null && !earlierValue.equals(value)) {
             throw createError(key, "the key is set twice, to different values");
@@ -78,7 +73,7 @@ public final class Settings {
         }
     }
 
-    private static boolean isSecret(String key) {
+    static boolean isSecret(String key) {
         return key.endsWith("password") || key.endsWith("token");
     }
 
@@ -203,7 +198,10 @@ public final class Settings {
     }
 
     private String describeProblem(String key, String problem) {
-        String value = isSecret(key) ? "(hidden)" : values.getOrDefault(key, "");
-        return "%s: %s = %s: %s".formatted(file, key, value, problem);
+        return describeProblem(key, values.getOrDefault(key, ""), problem);
+    }
+
+    private String describeProblem(String key, String value, String problem) {
+        return "%s: %s = %s: %s".formatted(file, key, isSecret(key) ? "(hidden)" : value, problem);
     }
 }

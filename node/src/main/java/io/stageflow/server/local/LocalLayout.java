@@ -1,15 +1,15 @@
 package io.stageflow.server.local;
 
 import io.stageflow.server.admin.AdminCredentials;
+import io.stageflow.server.config.SettingsSyntax;
 import io.stageflow.server.node.ApplicationLoader;
 import io.stageflow.server.tls.BearerToken;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Properties;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +67,8 @@ public record LocalLayout(
     }
 
     /** Returns the configuration file of a node, for use in the cluster's directory. */
-    String createConfiguration(int nodeId) throws IOException {
-        Properties properties = new Properties();
+    String createConfiguration(int nodeId) {
+        Map<String, String> properties = new TreeMap<>();
         properties.put("node_id", String.valueOf(nodeId));
         properties.put("cluster_id", clusterId);
         properties.put("data_directory", "node-" + nodeId);
@@ -97,9 +97,9 @@ public record LocalLayout(
             properties.put("nodes." + memberId, getAddress(memberId, TRANSPORT) + " " + failureDomain);
         }
         properties.putAll(settings);
-        StringWriter text = new StringWriter();
-        properties.store(
-                text, "Written at each start. Change a setting with `stageflow cluster start --set KEY=VALUE`.");
-        return text.toString().replace("\\:", ":");
+        StringBuilder text = new StringBuilder(
+                "# Written at each start. Change a setting with `stageflow cluster start --set KEY=VALUE`.\n");
+        properties.forEach((key, value) -> text.append(SettingsSyntax.formatLine(key, value)));
+        return text.toString();
     }
 }

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SettingsTest {
     @TempDir
@@ -35,6 +37,44 @@ class SettingsTest {
     @Test
     void keepsQuotesAndNumberSignsInSecrets() throws IOException {
         assertThat(readSettings("password = 'a #b'").requireString("password")).isEqualTo("'a #b'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(cn=a \\28b\\29)",
+                "cn=a\\,b",
+                "cn=a\\=b",
+                "C:\\temp",
+                "a\\u0041",
+                "a\\\nnext = b",
+                "a\\",
+                "a\u00A0b",
+                "a\uFEFFb"
+            })
+    void rejectsAValueThatWouldChange(String value) {
+        assertThatThrownBy(() -> readSettings("filter = " + value)).hasMessageContaining("filter = ");
+    }
+
+    @Test
+    void namesTheKeyOfASecretButNotItsValue() {
+        assertThatThrownBy(() -> readSettings("password = hunter\\2"))
+                .hasMessageContainingAll("password", "backslash")
+                .hasMessageNotContaining("hunter");
+    }
+
+    @Test
+    void continuesAListAndNoComment() throws IOException {
+        Settings settings = readSettings("# C:\\\nnames: a, \\\r\n  b,\u00A0c\n");
+        assertThat(settings.getList("names", name -> name)).containsExactly("a", "b", "c");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a\\b\\", "a,\\", "\\\\", "=a:b#!", ":a", "a\u00A0b\tc"})
+    void readsAValueAsItWasFormatted(String value) throws IOException {
+        Settings settings = readSettings(SettingsSyntax.formatLine("password", value) + "next = 1");
+        assertThat(settings.requireString("password")).isEqualTo(value);
+        assertThat(settings.requireString("next")).isEqualTo("1");
     }
 
     private Settings readSettings(String text) throws IOException {
