@@ -71,7 +71,12 @@ groups:
         expr: stageflow_directory_stale > 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "The user file cannot be loaded."}
+        annotations: {summary: "The user file is invalid or held."}
+      - alert: StageflowUsersWaiting
+        expr: stageflow_directory_waiting_users > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Users without an id get temporary errors."}
       - alert: StageflowCertificateExpiring
         expr: stageflow_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 0m

@@ -1,6 +1,8 @@
 package io.stageflow.mail.application;
 
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.mail.directory.FileUserStore;
+import io.stageflow.mail.directory.IdLookup;
 import io.stageflow.mail.directory.LdapUserStore;
 import io.stageflow.mail.directory.LocalDomains;
 import io.stageflow.mail.directory.MailboxAssignments;
@@ -49,6 +51,11 @@ final class DirectoryConfiguration {
                                 PrivateFiles.createDirectories(dataDirectory).resolve("users.index"),
                                 domains));
         directoryStarter = (services, registry) -> {
+            if (store instanceof FileUserStore fileStore) {
+                fileStore.setFormatCondition(() -> services.operations().hasFormatVersion(FormatVersions.ACCOUNT_IDS));
+                new UserFileRoutes(fileStore, new IdLookup(fileStore, domains))
+                        .addRoutes(services.adminServer(), services.operations());
+            }
             StoredDirectory directory = new StoredDirectory(store, domains, registry, services.metrics());
             new DirectoryRoutes(new MailboxAssignments(directory, registry)).addRoutes(services.adminServer());
             return directory;

@@ -51,6 +51,9 @@ record LifecycleRoutes(AdminServer server, MailboxInventory inventory, RestoreTa
         addJsonRoute(
                 "/mailboxes/account",
                 accountId -> inventory.directory().containsAccount(accountId).join());
+        addJsonRoute(
+                "/mailboxes/id-owner",
+                mailbox -> inventory.directory().findIdOwner(mailbox).join().orElse(""));
         addJsonRoute("/mailboxes/erase", new MailboxEraser(inventory)::eraseNextPart);
         addJsonRoute("/restore/start", target::startRestore);
         addJsonRoute("/restore/id", target::assignRestoreId);

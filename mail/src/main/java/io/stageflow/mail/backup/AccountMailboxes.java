@@ -25,10 +25,17 @@ public record AccountMailboxes(StoredMailClient client) {
         return client.channel().sendName("/mailboxes/former", name, String.class);
     }
 
+    /** Returns the address of the user whose line has the id of {@code mailbox}. */
+    Optional<String> findIdOwner(String mailbox) {
+        return Optional.of(client.channel().sendName("/mailboxes/id-owner", mailbox, String.class))
+                .filter(address -> !address.isEmpty());
+    }
+
     /** Describes a user who has {@code mailbox} now. It lists all keys of the cluster. */
     public Optional<String> findCurrentUser(String mailbox) {
-        return Optional.of(AccountRegistry.getFirstAddress(mailbox))
-                .filter(address -> client.findMailbox(address).equals(Optional.of(mailbox)))
+        return findIdOwner(mailbox)
+                .or(() -> Optional.of(AccountRegistry.getFirstAddress(mailbox))
+                        .filter(address -> client.findMailbox(address).equals(Optional.of(mailbox))))
                 .or(() -> client.streamPages(KeyCursor.newBuilder().setOmitsMailboxes(true))
                         .flatMap(page -> page.getRegistersList().stream())
                         .filter(image -> !image.getValue().isEmpty()

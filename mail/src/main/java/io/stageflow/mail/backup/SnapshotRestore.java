@@ -3,6 +3,7 @@ package io.stageflow.mail.backup;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
+import io.stageflow.mail.directory.AccountIds;
 import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
@@ -86,9 +87,16 @@ public record SnapshotRestore(
         snapshot.visitMailboxes(jobs, files -> {
             MailboxImage image = files.readManifest();
             String address = AccountRegistry.getFirstAddress(image.getMailbox());
-            if (!client.channel().sendName("/restore/user", address, Boolean.class)) {
-                jobs.reportWarning("the directory has no user %s. A later user of that address will not get mailbox=%s."
-                        .formatted(address, image.getMailbox()));
+            boolean hasAddress = !AccountIds.isChosenIdMailbox(image.getMailbox());
+            if (!(hasAddress && client.channel().sendName("/restore/user", address, Boolean.class))
+                    && new AccountMailboxes(client)
+                            .findIdOwner(image.getMailbox())
+                            .isEmpty()) {
+                jobs.reportWarning(
+                        hasAddress
+                                ? "the directory has no user %s. A later user of that address will not get mailbox=%s."
+                                        .formatted(address, image.getMailbox())
+                                : "no user has the id of mailbox=%s.".formatted(image.getMailbox()));
             }
 
             restoreMailbox(backup.computeId(), files, image, image.getMailbox(), "", uidGap);

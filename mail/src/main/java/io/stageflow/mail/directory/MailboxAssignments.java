@@ -35,7 +35,14 @@ public record MailboxAssignments(StoredDirectory directory, AccountRegistry regi
     public void attachMailbox(String address, String mailbox) {
         UserStore.User user = requireUser(address);
         String key = Addresses.normalizeAddress(mailbox);
-        if (registry.countMessages(key) == 0) {
+        if (user.findIdMailbox().isPresent()) {
+            throw new IllegalArgumentException(
+                    "the id of address=%s decides its mailbox; for mailbox=%s, write id=%s in its line"
+                            .formatted(address, key, AccountIds.formatId(key)));
+        }
+        if (registry.countMessages(key) == 0
+                && user.getAddresses().stream()
+                        .noneMatch(own -> registry.listMailboxes(own).contains(key))) {
             throw new IllegalArgumentException("mailbox=%s does not exist or has no messages".formatted(mailbox));
         }
         assignMailbox(user, key);
@@ -44,6 +51,11 @@ public record MailboxAssignments(StoredDirectory directory, AccountRegistry regi
     /** Gives the user a new, empty mailbox. */
     public void detachMailbox(String address) {
         UserStore.User user = requireUser(address);
+        if (user.findIdMailbox().isPresent()) {
+            throw new IllegalArgumentException(
+                    "the id of address=%s decides its mailbox; for an empty one, write a new id in its line"
+                            .formatted(address));
+        }
         assignMailbox(
                 user,
                 AccountRegistry.createMailboxKey(
@@ -62,7 +74,7 @@ public record MailboxAssignments(StoredDirectory directory, AccountRegistry regi
     }
 
     /** The operator needs the list most when this node cannot identify the account. */
-    private static Optional<String> findCurrentMailbox(UserStore.User user) {
+    static Optional<String> findCurrentMailbox(UserStore.User user) {
         try {
             return Optional.of(user.resolveMailbox());
         } catch (UnknownAccountException _) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -49,6 +50,12 @@ record OpenUserFile(Path path, FileChannel channel, BasicFileAttributes attribut
     /** Reads from the start. Closing the reader closes this file. */
     Reader createReader() throws IOException {
         return Channels.newReader(channel.position(0), UTF_8);
+    }
+
+    boolean endsWithLineBreak() throws IOException {
+        ByteBuffer lastByte = ByteBuffer.allocate(1);
+        channel.read(lastByte, Math.max(0, channel.size() - 1));
+        return lastByte.get(0) == '\n' || lastByte.get(0) == '\r';
     }
 
     @Override

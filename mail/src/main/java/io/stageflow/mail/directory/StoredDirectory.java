@@ -77,6 +77,11 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasUser(String userName) {
+        return findUser(userName).thenApply(Optional::isPresent);
+    }
+
+    @Override
     public CompletableFuture<OptionalLong> findUserFingerprint(String userName) {
         return store.hasAccountIds()
                 ? UserDirectory.super.findUserFingerprint(userName)
@@ -93,6 +98,7 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
         return findUsers(domains.listSpellings(address), loginPool)
                 .thenApply(users -> users.stream()
                         .filter(user -> users.size() == 1 && user.getCredentialVersion() == fingerprint)
+                        .filter(user -> user.findIdMailbox().isEmpty())
                         .map(user -> user.getAddresses().getFirst())
                         .findFirst());
     }
@@ -108,6 +114,16 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
     @Override
     public CompletableFuture<Optional<String>> findAccountId(String userName) {
         return findUser(userName).thenApply(user -> user.flatMap(User::getAccountId));
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findIdOwner(String mailbox) {
+        return callStore(loginPool, () -> store.findIdOwner(mailbox));
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findIdMailbox(String userName) {
+        return findUser(userName).thenApply(user -> user.flatMap(User::findIdMailbox));
     }
 
     @Override

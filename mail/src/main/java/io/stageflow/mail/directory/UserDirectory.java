@@ -33,6 +33,11 @@ public interface UserDirectory {
                 .thenApply(accounts -> accounts.stream().map(Account::mailbox).findFirst());
     }
 
+    /** Unlike {@link #findMailbox}, assigns no mailbox, and succeeds for a user who waits for the operator. */
+    default CompletableFuture<Boolean> hasUser(String userName) {
+        return findMailbox(userName).thenApply(Optional::isPresent);
+    }
+
     /**
      * Returns a digest of the user's salted password hash, or 0 if there is no such user or hash. Only an equal nonzero
      * value shows that two clusters have the same user. Empty if the directory's accounts have ids.
@@ -41,7 +46,10 @@ public interface UserDirectory {
         return CompletableFuture.completedFuture(OptionalLong.empty());
     }
 
-    /** Returns the address of the only target of the alias {@code address}, if that user has {@code fingerprint}. */
+    /**
+     * Returns the address of the only target of the alias {@code address}, if that user has {@code fingerprint} and no
+     * id.
+     */
     default CompletableFuture<Optional<String>> findRenamedUser(String address, long fingerprint) {
         return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -59,6 +67,16 @@ public interface UserDirectory {
     /** Whether a user has an id that {@link #findAccountId} has returned. */
     default CompletableFuture<Boolean> containsAccount(String accountId) {
         return CompletableFuture.completedFuture(false);
+    }
+
+    /** Returns the address of the user whose line in a user file has the id of {@code mailbox}. */
+    default CompletableFuture<Optional<String>> findIdOwner(String mailbox) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** Returns the mailbox that the id of the user's line in a user file names. */
+    default CompletableFuture<Optional<String>> findIdMailbox(String userName) {
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 
     /** Returns the account if {@code password} is correct for {@code userName}. */

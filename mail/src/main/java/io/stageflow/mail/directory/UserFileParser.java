@@ -13,11 +13,15 @@ import org.jspecify.annotations.Nullable;
  * ignored.
  *
  * <pre>{@code
- * user  ADDRESS PASSWORD_HASH|* [QUOTA]   # comment
+ * user  ADDRESS PASSWORD_HASH|* [QUOTA] [id=ID]   # comment
  * alias ADDRESS|@DOMAIN TARGET...
  * }</pre>
  */
 final class UserFileParser {
+    private record Field(String text, int startIndex, int endIndex) {}
+
+    private static final String ID_PREFIX = "id=";
+
     /** Includes the no-break space and the byte order mark. */
     private static final String SEPARATORS = " \t,;\u00A0\uFEFF";
 
@@ -34,14 +38,15 @@ final class UserFileParser {
             throw new IllegalArgumentException(
                     "the file is not encoded in UTF-8: it has NUL characters, as UTF-16 does");
         }
-        List<String> fields = splitFields(line);
+        List<String> fields = new ArrayList<>();
+        splitFields(line).forEach(field -> fields.add(field.text()));
         if (fields.isEmpty()) {
             return null;
         }
         boolean isAlias = fields.getFirst().equalsIgnoreCase("alias");
         if (fields.size() < 3 || !(isAlias || fields.getFirst().equalsIgnoreCase("user"))) {
             throw new IllegalArgumentException(
-                    "expected 'user ADDRESS PASSWORD_HASH [QUOTA]' or 'alias ADDRESS TARGET...'"
+                    "expected 'user ADDRESS PASSWORD_HASH [QUOTA] [id=ID]' or 'alias ADDRESS TARGET...'"
                             + "; a title or header line must start with #");
         }
         DirectoryEntry.Builder entry =
@@ -50,6 +55,15 @@ final class UserFileParser {
         if (isAlias) {
             values.forEach(target -> entry.addTargets(parseAddress(target, domains, false)));
             return entry;
+        }
+        List<String> idFields =
+                values.stream().filter(UserFileParser::isIdField).toList();
+        if (idFields.size() > 1 || isIdField(values.getFirst())) {
+            throw new IllegalArgumentException("expected one id, after the password hash");
+        }
+        for (String field : idFields) {
+            entry.setIdMailbox(AccountIds.parseId(field.substring(ID_PREFIX.length())));
+            values.remove(field);
         }
         // The parameters of an Argon2 hash contain commas.
         int hashFieldCount = values.getFirst().contains("$argon2") ? Math.min(ARGON2_FIELD_COUNT, values.size()) : 1;
@@ -60,15 +74,36 @@ final class UserFileParser {
                         ByteSizes.parseSize(String.join(" ", values.subList(hashFieldCount, values.size()))));
     }
 
-    private static List<String> splitFields(String line) {
-        List<String> fields = new ArrayList<>();
+    /** Returns the valid user {@code line} with {@code id} as its last field, after the separator that it uses. */
+    static String appendId(String line, String id) {
+        List<Field> fields = splitFields(line);
+        String separator =
+                line.substring(fields.get(1).endIndex(), fields.get(2).startIndex());
+        int endIndex = fields.getLast().endIndex();
+        return line.substring(0, endIndex)
+                + (separator.isBlank() ? separator.substring(0, 1) : separator)
+                + ID_PREFIX
+                + id
+                + line.substring(endIndex);
+    }
+
+    private static boolean isIdField(String field) {
+        return field.regionMatches(true, 0, ID_PREFIX, 0, ID_PREFIX.length());
+    }
+
+    private static List<Field> splitFields(String line) {
+        List<Field> fields = new ArrayList<>();
+        int endIndex = 0;
         for (StringTokenizer tokenizer = new StringTokenizer(line, SEPARATORS); tokenizer.hasMoreTokens(); ) {
-            String field = removeQuotes(tokenizer.nextToken());
-            if (field.startsWith("#")) {
+            String token = tokenizer.nextToken();
+            int startIndex = line.indexOf(token, endIndex);
+            endIndex = startIndex + token.length();
+            String text = removeQuotes(token);
+            if (text.startsWith("#")) {
                 break;
             }
-            if (!field.isEmpty()) {
-                fields.add(field);
+            if (!text.isEmpty()) {
+                fields.add(new Field(text, startIndex, endIndex));
             }
         }
         return fields;

@@ -1,7 +1,9 @@
 package io.stageflow.mail.directory;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.mail.proto.DirectoryEntry;
+import io.stageflow.mail.proto.UserIndexSummary;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -16,7 +18,6 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
@@ -29,7 +30,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.commons.codec.digest.MurmurHash2;
-import org.apache.commons.codec.digest.MurmurHash3;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -38,26 +38,31 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>{@code
  * header:  magic and version, source fingerprint, table offset, entry count,
- *          registry epoch, 1 if the node had an index of version 1, CRC32C of the rest of the file
- *          (8 bytes each, big-endian)
+ *          registry epoch, summary offset, CRC32C of the rest of the file (8 bytes each, big-endian)
  * records: length (4), DirectoryEntry
- * table:   linear-probing slots of hash tag (3) and record offset (5); 0 is an empty slot
+ * summary: length (4), UserIndexSummary
+ * table:   linear-probing slots of hash tag (3) and record offset (5); 0 is an empty slot.
+ *          A user with an id has a second slot, for its mailbox.
  * }</pre>
  *
- * <p>Version 1 lacks the last three header fields.
+ * <p>Version 2 has no summary. Version 1 also lacks the last three header fields.
  */
 final class UserIndex implements AutoCloseable {
     static final int MAX_ALIAS_MAILBOX_COUNT = 1000;
 
     /** "SFUSERS" and the format version. */
-    private static final long MAGIC = 0x53465553455253_02L;
+    private static final long MAGIC = 0x53465553455253_03L;
 
-    private static final long VERSION_1_MAGIC = MAGIC - 1;
+    private static final long VERSION_2_MAGIC = MAGIC - 1;
+    private static final long VERSION_1_MAGIC = MAGIC - 2;
+    /** Distinguishes the key of a mailbox from an address. */
+    private static final String MAILBOX_KEY_PREFIX = "\0";
+
     private static final int FINGERPRINT_OFFSET = 8;
     private static final int TABLE_POINTER_OFFSET = 16;
     private static final int ENTRY_COUNT_OFFSET = 24;
     private static final int EPOCH_OFFSET = 32;
-    private static final int PREDATES_REGISTRY_OFFSET = 40;
+    private static final int SUMMARY_POINTER_OFFSET = 40;
     private static final int CHECKSUM_OFFSET = 48;
     private static final int HEADER_SIZE_BYTES = 56;
     private static final int CHECKSUM_CHUNK_SIZE_BYTES = 1 << 16;
@@ -71,11 +76,22 @@ final class UserIndex implements AutoCloseable {
 
     private final MemorySegment file;
     private final MemorySegment table;
+    private final UserIndexSummary summary;
 
     private UserIndex(Arena arena, MemorySegment file) {
         this.arena = arena;
         this.file = file;
         this.table = file.asSlice(file.get(LONG, TABLE_POINTER_OFFSET));
+        if (hasCurrentFormat()) {
+            summary = Codec.decodeTrusted(
+                    UserIndexSummary::parseFrom, readRecord(file.get(LONG, SUMMARY_POINTER_OFFSET)));
+        } else {
+            IndexSummarizer summarizer = new IndexSummarizer(List.of(), List.of());
+            streamEntries().forEach(entry -> summarizer.addEntry(entry.toBuilder()));
+            summary = summarizer.createSummary(false).toBuilder()
+                    .clearGeneration()
+                    .build();
+        }
     }
 
     /** Returns null if {@code indexFile} is absent, damaged or of an unknown version. */
@@ -87,11 +103,12 @@ final class UserIndex implements AutoCloseable {
         try (FileChannel channel = FileChannel.open(indexFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             Arena arena = Arena.ofShared();
             MemorySegment file = channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size(), arena);
-            boolean isIntact = file.get(LONG, 0) == MAGIC && file.get(LONG, CHECKSUM_OFFSET) == computeChecksum(file);
-            if ((isIntact || file.get(LONG, 0) == VERSION_1_MAGIC)
-                    && file.byteSize()
-                            == computeFileSize(
-                                    file.get(LONG, TABLE_POINTER_OFFSET), file.get(LONG, ENTRY_COUNT_OFFSET))) {
+            long magic = file.get(LONG, 0);
+            if (magic == VERSION_1_MAGIC
+                    ? file.byteSize()
+                            == computeFileSize(file.get(LONG, TABLE_POINTER_OFFSET), file.get(LONG, ENTRY_COUNT_OFFSET))
+                    : (magic == MAGIC || magic == VERSION_2_MAGIC)
+                            && file.get(LONG, CHECKSUM_OFFSET) == computeChecksum(file)) {
                 return new UserIndex(arena, file);
             }
             arena.close();
@@ -99,9 +116,11 @@ final class UserIndex implements AutoCloseable {
         }
     }
 
-    /** Compiles {@code userFile} into {@code temporaryFile}, which {@link #commitIndex} renames. */
+    /** Compiles {@code userFile} into {@code temporaryFile}. */
     @SuppressWarnings("MustBeClosedChecker") // The index owns the arena.
-    static UserIndex buildIndex(OpenUserFile userFile, Path temporaryFile, LocalDomains domains) throws IOException {
+    static UserIndex buildIndex(
+            OpenUserFile userFile, Path temporaryFile, LocalDomains domains, IndexSummarizer summarizer)
+            throws IOException {
         Files.deleteIfExists(temporaryFile);
         Arena arena = Arena.ofShared();
         boolean isBuilt = false;
@@ -109,16 +128,28 @@ final class UserIndex implements AutoCloseable {
                 temporaryFile,
                 Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-            long entryCount = writeRecords(userFile, domains, channel.position(HEADER_SIZE_BYTES));
+            DataOutputStream output = new DataOutputStream(
+                    new BufferedOutputStream(Channels.newOutputStream(channel.position(HEADER_SIZE_BYTES)), 1 << 16));
+            long entryCount = writeEntries(userFile, domains, summarizer, output);
+            output.flush();
+            long summaryOffset = channel.position();
+            writeRecord(
+                    output,
+                    summarizer.createSummary(userFile.endsWithLineBreak()).toByteArray());
+            output.flush();
             long tableOffset = channel.position();
-            MemorySegment file =
-                    channel.map(FileChannel.MapMode.READ_WRITE, 0, computeFileSize(tableOffset, entryCount), arena);
+            MemorySegment file = channel.map(
+                    FileChannel.MapMode.READ_WRITE,
+                    0,
+                    computeFileSize(tableOffset, entryCount + summarizer.getIdCount()),
+                    arena);
             file.asSlice(0, HEADER_SIZE_BYTES)
                     .asByteBuffer()
                     .putLong(MAGIC)
                     .putLong(userFile.computeFingerprint(domains))
                     .putLong(tableOffset)
-                    .putLong(entryCount);
+                    .putLong(entryCount)
+                    .putLong(SUMMARY_POINTER_OFFSET, summaryOffset);
             UserIndex index = new UserIndex(arena, file);
             index.streamRecordOffsets().forEach(index::insertRecord);
             index.streamRecordOffsets().mapToObj(index::readEntry).forEach(index::checkTargets);
@@ -139,27 +170,11 @@ final class UserIndex implements AutoCloseable {
         }
     }
 
-    /** Replaces {@code indexFile} with this index, which {@link #buildIndex} wrote to {@code temporaryFile}. */
-    void commitIndex(Path temporaryFile, Path indexFile, long epoch, boolean predatesRegistry) throws IOException {
+    /** Makes the file readable by {@link #openIndex}. {@code epoch} is 0 until the registry has this version. */
+    void persistIndex(long epoch) {
         file.set(LONG, EPOCH_OFFSET, epoch);
-        file.set(LONG, PREDATES_REGISTRY_OFFSET, predatesRegistry ? 1 : 0);
-        persistIndex();
-        Files.move(temporaryFile, indexFile, StandardCopyOption.ATOMIC_MOVE);
-    }
-
-    /** Makes the file readable by {@link #openIndex}. */
-    void persistIndex() {
         file.set(LONG, CHECKSUM_OFFSET, computeChecksum(file));
         file.force();
-    }
-
-    /** Identifies the entries, whatever their order and the comments between them. Reads the whole index. */
-    long computeDigest() {
-        return streamRecordOffsets()
-                .mapToObj(offset ->
-                        readEntry(offset).toBuilder().clearLineNumber().build().toByteArray())
-                .mapToLong(entry -> MurmurHash3.hash128x64(entry)[0])
-                .sum();
     }
 
     @Override
@@ -171,16 +186,20 @@ final class UserIndex implements AutoCloseable {
         return file.get(LONG, FINGERPRINT_OFFSET);
     }
 
-    boolean hasEpoch() {
-        return file.get(LONG, 0) != VERSION_1_MAGIC;
+    UserIndexSummary getSummary() {
+        return summary;
     }
 
-    long getEpoch() {
-        return hasEpoch() ? file.get(LONG, EPOCH_OFFSET) : 0;
+    boolean hasCurrentFormat() {
+        return file.get(LONG, 0) == MAGIC;
     }
 
     boolean predatesRegistry() {
-        return !hasEpoch() || file.get(LONG, PREDATES_REGISTRY_OFFSET) != 0;
+        return file.get(LONG, 0) == VERSION_1_MAGIC;
+    }
+
+    long getEpoch() {
+        return predatesRegistry() ? 0 : file.get(LONG, EPOCH_OFFSET);
     }
 
     Stream<DirectoryEntry> streamEntries() {
@@ -197,6 +216,12 @@ final class UserIndex implements AutoCloseable {
         return entry != null && entry.getTargetsCount() == 0 ? entry : null;
     }
 
+    /** Returns the user whose id names {@code mailbox}. */
+    @Nullable
+    DirectoryEntry findIdOwner(String mailbox) {
+        return findKey(MAILBOX_KEY_PREFIX + mailbox);
+    }
+
     long getEntryCount() {
         return file.get(LONG, ENTRY_COUNT_OFFSET);
     }
@@ -207,12 +232,27 @@ final class UserIndex implements AutoCloseable {
 
     @Nullable
     DirectoryEntry findEntry(String address) {
-        long slot = table.getAtIndex(LONG, findSlotIndex(address, MurmurHash2.hash64(address)));
+        return address.startsWith(MAILBOX_KEY_PREFIX) ? null : findKey(address);
+    }
+
+    private @Nullable DirectoryEntry findKey(String key) {
+        long slot = table.getAtIndex(LONG, findSlotIndex(key, MurmurHash2.hash64(key)));
         return slot == 0 ? null : readEntry(slot & OFFSET_MASK);
     }
 
+    /** Returns the users of the first of {@code addresses} that has an entry. */
+    List<DirectoryEntry> expandFirstAddress(List<String> addresses) {
+        for (String address : addresses) {
+            List<DirectoryEntry> users = expandAddress(address);
+            if (!users.isEmpty()) {
+                return users;
+            }
+        }
+        return List.of();
+    }
+
     /** Expands aliases transitively. Each address is visited once, so cycles end. */
-    List<DirectoryEntry> expandAddress(String address) {
+    private List<DirectoryEntry> expandAddress(String address) {
         List<DirectoryEntry> users = new ArrayList<>();
         Set<String> visited = new HashSet<>();
         for (Deque<String> pending = new ArrayDeque<>(List.of(address)); !pending.isEmpty(); pending.remove()) {
@@ -236,24 +276,28 @@ final class UserIndex implements AutoCloseable {
         return checksum.getValue();
     }
 
-    private static long computeFileSize(long tableOffset, long entryCount) {
-        return tableOffset + Long.BYTES * (entryCount * 3 / 2 + 1);
+    private static long computeFileSize(long tableOffset, long keyCount) {
+        return tableOffset + Long.BYTES * (keyCount * 3 / 2 + 1);
     }
 
-    private static long writeRecords(OpenUserFile userFile, LocalDomains domains, FileChannel channel)
+    private static void writeRecord(DataOutputStream output, byte[] record) throws IOException {
+        output.writeInt(record.length);
+        output.write(record);
+    }
+
+    private static long writeEntries(
+            OpenUserFile userFile, LocalDomains domains, IndexSummarizer summarizer, DataOutputStream output)
             throws IOException {
-        DataOutputStream output =
-                new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16));
         LineNumberReader reader = new LineNumberReader(userFile.createReader());
         long entryCount = 0;
         try {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
                 DirectoryEntry.Builder entry = UserFileParser.parseLine(line, domains);
                 if (entry != null) {
-                    byte[] encoded =
-                            entry.setLineNumber(reader.getLineNumber()).build().toByteArray();
-                    output.writeInt(encoded.length);
-                    output.write(encoded);
+                    summarizer.addEntry(entry);
+                    writeRecord(
+                            output,
+                            entry.setLineNumber(reader.getLineNumber()).build().toByteArray());
                     if (++entryCount % ENTRIES_PER_PROGRESS_LINE == 0) {
                         LoggerFactory.getLogger(UserIndex.class)
                                 .info("Indexing userFile={}: entryCount={}", userFile.path(), entryCount);
@@ -266,27 +310,32 @@ final class UserIndex implements AutoCloseable {
             throw new IllegalArgumentException(
                     "line %d: %s".formatted(reader.getLineNumber(), failure.getMessage()), failure);
         }
-        output.flush();
         return entryCount;
     }
 
     private LongStream streamRecordOffsets() {
         return LongStream.iterate(
-                        hasEpoch() ? HEADER_SIZE_BYTES : EPOCH_OFFSET,
+                        predatesRegistry() ? EPOCH_OFFSET : HEADER_SIZE_BYTES,
                         offset -> offset + Integer.BYTES + file.get(INT, offset))
                 .limit(getEntryCount());
     }
 
     private void insertRecord(long offset) {
         DirectoryEntry entry = readEntry(offset);
-        long hash = MurmurHash2.hash64(entry.getAddress());
-        long slotIndex = findSlotIndex(entry.getAddress(), hash);
+        insertKey(entry.getAddress(), offset, "is already defined in line ");
+        if (!entry.getIdMailbox().isEmpty()) {
+            insertKey(MAILBOX_KEY_PREFIX + entry.getIdMailbox(), offset, "has the same id as line ");
+        }
+    }
+
+    private void insertKey(String key, long offset, String duplicateProblem) {
+        long hash = MurmurHash2.hash64(key);
+        long slotIndex = findSlotIndex(key, hash);
         long slot = table.getAtIndex(LONG, slotIndex);
         if (slot != 0) {
             throw createError(
-                    entry,
-                    "is already defined in line "
-                            + readEntry(slot & OFFSET_MASK).getLineNumber());
+                    readEntry(offset),
+                    duplicateProblem + readEntry(slot & OFFSET_MASK).getLineNumber());
         }
         table.setAtIndex(LONG, slotIndex, (hash & ~OFFSET_MASK) | offset);
     }
@@ -312,25 +361,30 @@ final class UserIndex implements AutoCloseable {
                 "line %d: %s %s".formatted(entry.getLineNumber(), entry.getAddress(), problem));
     }
 
-    /** Returns the slot of {@code address}, or the empty slot where it belongs. */
-    private long findSlotIndex(String address, long hash) {
+    /** Returns the slot of {@code key}, or the empty slot where it belongs. */
+    private long findSlotIndex(String key, long hash) {
         long slotCount = table.byteSize() / Long.BYTES;
         for (long index = (hash & OFFSET_MASK) % slotCount; ; index = (index + 1) % slotCount) {
             long slot = table.getAtIndex(LONG, index);
-            if (slot == 0
-                    || (((slot ^ hash) & ~OFFSET_MASK) == 0
-                            && readEntry(slot & OFFSET_MASK).getAddress().equals(address))) {
+            if (slot == 0 || (((slot ^ hash) & ~OFFSET_MASK) == 0 && hasKey(readEntry(slot & OFFSET_MASK), key))) {
                 return index;
             }
         }
     }
 
+    private static boolean hasKey(DirectoryEntry entry, String key) {
+        return key.equals(entry.getAddress()) || key.equals(MAILBOX_KEY_PREFIX + entry.getIdMailbox());
+    }
+
     private DirectoryEntry readEntry(long offset) {
         try {
-            return DirectoryEntry.parseFrom(
-                    file.asSlice(offset + Integer.BYTES, file.get(INT, offset)).toArray(ValueLayout.JAVA_BYTE));
+            return DirectoryEntry.parseFrom(readRecord(offset));
         } catch (InvalidProtocolBufferException failure) {
             throw new UncheckedIOException("the user index is corrupt at offset=" + offset, failure);
         }
+    }
+
+    private byte[] readRecord(long offset) {
+        return file.asSlice(offset + Integer.BYTES, file.get(INT, offset)).toArray(ValueLayout.JAVA_BYTE);
     }
 }

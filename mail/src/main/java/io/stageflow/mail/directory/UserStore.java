@@ -19,6 +19,11 @@ public interface UserStore extends AutoCloseable {
             return Optional.empty();
         }
 
+        /** Returns the mailbox that the id of the user's line names. Neither attach nor detach changes it. */
+        default Optional<String> findIdMailbox() {
+            return Optional.empty();
+        }
+
         long getQuotaBytes();
 
         /** Returns a value that changes when the password changes or the user is disabled; 0 if there is none. */
@@ -56,7 +61,7 @@ public interface UserStore extends AutoCloseable {
         return false;
     }
 
-    /** Whether a user has an id that outlasts a change of the password. */
+    /** Whether every user has an id of the store that the registry maps to its mailbox. */
     default boolean hasAccountIds() {
         return true;
     }
@@ -64,6 +69,11 @@ public interface UserStore extends AutoCloseable {
     /** Whether a user has the id {@code accountId}. */
     default boolean containsAccount(String accountId) throws IOException {
         return false;
+    }
+
+    /** Returns the address of the user whose {@link User#findIdMailbox} is {@code mailbox}. */
+    default Optional<String> findIdOwner(String mailbox) {
+        return Optional.empty();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.stageflow.mail.lifecycle;
 
+import io.stageflow.mail.directory.AccountIds;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.proto.RegisterImage;
 import io.stageflow.mail.registry.AccountRegistry;
@@ -29,6 +30,14 @@ public record AccountLookup(AccountRegistry registry, UserDirectory directory) {
     }
 
     public Identity identifyUser(String address) {
+        // A mailbox that is named after an address may be another person's in the backup of another cluster.
+        if (directory
+                .findIdMailbox(address)
+                .join()
+                .filter(AccountIds::isChosenIdMailbox)
+                .isPresent()) {
+            return new Identity("", 0);
+        }
         OptionalLong fingerprint = directory.findUserFingerprint(address).join();
         return fingerprint.isPresent()
                 ? new Identity(UserDirectory.normalizeUserName(address), fingerprint.getAsLong())
@@ -86,6 +95,9 @@ public record AccountLookup(AccountRegistry registry, UserDirectory directory) {
      * not have existed yet.
      */
     List<RegisterImage> readMailboxRegisters(String mailbox) {
+        if (AccountIds.isChosenIdMailbox(mailbox)) {
+            return List.of();
+        }
         String address = AccountRegistry.getFirstAddress(mailbox);
         if (directory.findUserFingerprint(address).join().isEmpty()) {
             RegisterImage history = readNamedRegister(address);
@@ -104,15 +116,20 @@ public record AccountLookup(AccountRegistry registry, UserDirectory directory) {
     /** The register is at least as new as the fingerprint, so a new user is never paired with a former mailbox. */
     private RegisterImage readNamedRegister(String name) {
         RegisterImage.Builder image = RegisterImage.newBuilder().setName(name);
-        if (RegistryTransfer.isAddressRegister(image.build())) {
-            directory
-                    .findUserFingerprint(name)
-                    .join()
-                    .ifPresent(fingerprint -> image.setUserFingerprint(directory
-                            .findMailbox(name)
-                            .handle((_, failure) -> failure == null ? fingerprint : 0)
-                            .join()));
-        }
-        return image.setValue(new RegistryTransfer(registry).readValue(name)).build();
+        OptionalLong fingerprint = RegistryTransfer.isAddressRegister(image.build())
+                ? directory.findUserFingerprint(name).join()
+                : OptionalLong.empty();
+        Optional<String> mailbox = fingerprint.isPresent()
+                ? directory
+                        .findMailbox(name)
+                        .exceptionally(_ -> Optional.empty())
+                        .join()
+                : Optional.empty();
+        image.setValue(new RegistryTransfer(registry).readValue(name));
+        fingerprint.ifPresent(value -> image.setUserFingerprint(
+                mailbox.isPresent() && mailbox.equals(RegistryTransfer.findAssignedMailbox(image.build()))
+                        ? value
+                        : 0));
+        return image.build();
     }
 }

@@ -101,12 +101,18 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
             if (!image.hasUserFingerprint()) {
                 continue;
             }
-            Optional<String> newAddress = findNewAddress(image);
-            if (newAddress.isEmpty() && !mayHaveAnotherUser(image)) {
+            Optional<String> idOwner = RegistryTransfer.findAssignedMailbox(image)
+                    .flatMap(mailbox -> directory.findIdOwner(mailbox).join());
+            if (idOwner.isPresent() && idOwner.get().equals(image.getName())) {
+                continue;
+            }
+            Optional<String> newAddress = idOwner.isPresent() ? Optional.empty() : findNewAddress(image);
+            if (newAddress.isEmpty() && idOwner.isEmpty() && !mayHaveAnotherUser(image)) {
                 continue;
             }
             boolean hasUser = newAddress.isEmpty()
-                    && directory.findMailbox(image.getName()).join().isPresent();
+                    && idOwner.isEmpty()
+                    && directory.hasUser(image.getName()).join();
             long removedFingerprint = hasUser ? 0 : image.getUserFingerprint();
             transfer.detachMailbox(image.getName(), removedFingerprint)
                     .filter(_ -> hasUser)
@@ -129,8 +135,9 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
     }
 
     private boolean mayHaveAnotherUser(RegisterImage image) {
-        return directory.findUserFingerprint(image.getName()).join().stream()
-                .anyMatch(fingerprint -> fingerprint == 0 || fingerprint != image.getUserFingerprint());
+        return directory.findIdMailbox(image.getName()).join().isPresent()
+                || directory.findUserFingerprint(image.getName()).join().stream()
+                        .anyMatch(fingerprint -> fingerprint == 0 || fingerprint != image.getUserFingerprint());
     }
 
     /** Returns the id of this cluster's restore of the snapshot, which a resumed run shares. */
@@ -154,9 +161,7 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
      * mail (I15).
      */
     public boolean checkUser(String address) {
-        // findMailbox would bind an LDAP entry, whose mailbox depends on which of its addresses has mail.
-        boolean hasUser = directory.findAccountId(address).join().isPresent()
-                || directory.findMailbox(address).join().isPresent();
+        boolean hasUser = directory.hasUser(address).join();
         if (!hasUser) {
             new RegistryTransfer(inventory.registry()).recordMissingUser(address);
         }

@@ -2,162 +2,143 @@ package io.stageflow.mail.registry;
 
 import io.stageflow.mail.proto.FileVersion;
 import io.stageflow.mail.proto.RegistryRoot;
+import io.stageflow.mail.proto.UserIndexSummary;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
- * Gives each version of the user file one epoch in the whole cluster. A version is identified by a digest of its
- * content, and ordered only by the sequence in which nodes have loaded it, never by the time at which they report it.
- * Methods block. Thread-safe.
+ * An immutable copy of the last versions of the user file. Each has one epoch in the whole cluster, and they are
+ * partially ordered by the sequence in which nodes have loaded them. The order decides which files are held, and which
+ * reports are repetitions. It never gives a user a mailbox.
  */
-public record FileVersions(AccountRegistry registry) {
-    private static final int MAX_VERSION_COUNT = 1000;
+public final class FileVersions {
+    public static final int MAX_VERSION_COUNT = 1000;
     private static final long EPOCHS_PER_LOSS_GENERATION = 1L << 32;
 
-    /**
-     * Returns the position of a version that this node has recorded with {@code storedEpoch}. The registry lacks it if
-     * an earlier release recorded it, or if it is older than the retained versions.
-     */
-    public VersionPosition locateStoredVersion(long digest, long storedEpoch) {
-        skipLostEpochs();
-        VersionGraph graph = createGraph(registry.updateRoot(root -> {
-            Optional<FileVersion> stored = findStoredVersion(createGraph(root.build()), digest, storedEpoch);
-            long baseEpoch = Math.min(storedEpoch, root.getEpoch());
-            if (stored.isEmpty()) {
-                appendVersion(root, digest).setBaseEpoch(baseEpoch).setIsRecorded(true);
-            } else if (stored.get().getEpoch() != storedEpoch && stored.get().getBaseEpoch() < baseEpoch) {
-                getBuilder(root, stored.get()).setBaseEpoch(baseEpoch);
-            }
-        }));
-        return new VersionPosition(
-                graph, findStoredVersion(graph, digest, storedEpoch).orElseThrow(), null);
+    private final Map<Long, FileVersion> versionsByEpoch = new LinkedHashMap<>();
+
+    private FileVersions(List<FileVersion> versions) {
+        versions.forEach(version -> versionsByEpoch.put(version.getEpoch(), version));
+    }
+
+    public static FileVersions readVersions(AccountRegistry registry) {
+        return new FileVersions(registry.readRoot().getFileVersionsList());
     }
 
     /**
-     * Returns the position of the version that this node has loaded after {@code previous}. The caller records the
-     * differences and then calls {@link #completeVersion}.
-     *
-     * <p>A node that has missed a version sees other differences than the operator made. Unless {@code isWaitOver}, the
-     * result is then empty until another node has recorded the new version.
+     * Records that this node has loaded {@code summary} after the version {@code previousEpoch}, which is 0 for its
+     * first one. Returns the epoch of {@code summary}. Idempotent.
      */
-    public Optional<VersionPosition> startVersion(long digest, @Nullable VersionPosition previous, boolean isWaitOver) {
-        if (previous != null && previous.digest == digest) {
-            return Optional.of(previous);
-        }
-        skipLostEpochs();
-        VersionGraph graph = createGraph(registry.updateRoot(root -> {
-            VersionGraph current = createGraph(root.build());
-            if (findNextVersion(current, digest, previous).isPresent()) {
-                return;
-            }
-            if (previous == null) {
-                // A file that differs from those of all other nodes may be of any age.
-                boolean isFirst = root.getFileVersionsCount() == 0;
-                appendVersion(root, digest)
-                        .setBaseEpoch(isFirst ? root.getEpoch() : 0)
-                        .setIsUnordered(!isFirst)
-                        .setIsRecorded(true);
-            } else if (current.isNewest(previous.getEpoch())) {
-                appendVersion(root, digest).addParentEpochs(previous.getEpoch()).setBaseEpoch(root.getEpoch());
-            } else if (isWaitOver) {
-                // After two timeouts, assume that the nodes with the other versions are lost.
-                appendVersion(root, digest)
-                        .addParentEpochs(previous.getEpoch())
-                        .setBaseEpoch(previous.baseEpoch)
-                        .setIsUnordered(current.findVersion(previous.getEpoch())
-                                .filter(FileVersion::getIsUnordered)
-                                .isEmpty());
-            }
-        }));
-        return findNextVersion(graph, digest, previous)
-                .filter(version -> version.getIsRecorded()
-                        || isWaitOver
-                        || (previous != null && version.getParentEpochsList().contains(previous.getEpoch())))
-                .map(version -> new VersionPosition(graph, version, previous));
-    }
-
-    /** Records that this node served the version at {@code position} before the registry existed. */
-    public void reportEarlierUse(VersionPosition position) {
-        registry.updateRoot(root -> createGraph(root.build())
-                .findVersion(position.getEpoch())
-                .ifPresent(version -> getBuilder(root, version).setPredatesRegistry(true)));
-    }
-
-    public long readEpoch() {
-        return registry.readRoot().getEpoch();
-    }
-
-    /** Whether a recorded version with an epoch above {@code epoch} has one of the {@code digests}. */
-    public boolean hasRecordedAny(List<Long> digests, long epoch) {
-        return registry.readRoot().getFileVersionsList().stream()
-                .anyMatch(version ->
-                        version.getEpoch() > epoch && version.getIsRecorded() && digests.contains(version.getDigest()));
-    }
-
-    /** Publishes that the differences from {@code previous} to {@code position} are recorded. */
-    public void completeVersion(VersionPosition position, VersionPosition previous) {
-        long epoch = position.getEpoch();
-        registry.updateRoot(root -> {
-            VersionGraph graph = createGraph(root.build());
-            graph.findVersion(epoch).ifPresent(version -> {
-                FileVersion.Builder builder = getBuilder(root, version).setIsRecorded(true);
-                if (!graph.isOrdered(previous.getEpoch(), epoch) && !graph.isOrdered(epoch, previous.getEpoch())) {
-                    builder.addParentEpochs(previous.getEpoch());
-                    builder.setIsUnordered(version.getIsUnordered() && !graph.isNewest(previous.getEpoch()));
-                }
-            });
-        });
-    }
-
-    /**
-     * Reads the position of the newest recorded version that has the content of {@code position}. A node cannot notice
-     * that it has missed an edit and its reversal.
-     */
-    public VersionPosition findLatestPosition(VersionPosition position) {
-        VersionGraph graph = createGraph(registry.readRoot());
-        return graph.streamVersions(position.digest)
-                .filter(FileVersion::getIsRecorded)
-                .reduce((_, later) -> later)
-                .map(version -> new VersionPosition(graph, version, position))
-                .orElse(position);
-    }
-
-    /** The histories of addresses may have epochs that a double loss has removed from the root. */
-    private void skipLostEpochs() {
+    public static long addVersion(
+            AccountRegistry registry, UserIndexSummary summary, long previousEpoch, boolean isUnchanged) {
+        // The histories of addresses may have epochs that a double loss has removed from the root.
         long minEpoch = registry.getRegister("").readLossGeneration() * EPOCHS_PER_LOSS_GENERATION;
-        if (minEpoch > 0) {
-            registry.updateRoot(root -> root.setEpoch(Math.max(root.getEpoch(), minEpoch)));
-        }
+        RegistryRoot newRoot = registry.updateRoot(root -> {
+            Optional<FileVersion> known = new FileVersions(root.getFileVersionsList())
+                    .findNextVersion(summary.getDigest(), previousEpoch, isUnchanged);
+            if (known.isEmpty() && root.getFileVersionsCount() >= MAX_VERSION_COUNT) {
+                root.removeFileVersions(0);
+            }
+            FileVersion.Builder version = known.isPresent()
+                    ? root.getFileVersionsBuilder(root.getFileVersionsList().indexOf(known.get()))
+                    : root.setEpoch(Math.max(root.getEpoch(), minEpoch) + 1)
+                            .addFileVersionsBuilder()
+                            .setEpoch(root.getEpoch())
+                            .setDigest(summary.getDigest());
+            version.setShape(summary.getShape());
+            if (previousEpoch != 0
+                    && previousEpoch != version.getEpoch()
+                    && !version.getParentEpochsList().contains(previousEpoch)) {
+                version.addParentEpochs(previousEpoch);
+            }
+        });
+        return new FileVersions(newRoot.getFileVersionsList())
+                .findNextVersion(summary.getDigest(), previousEpoch, isUnchanged)
+                .orElseThrow()
+                .getEpoch();
     }
 
-    /** Of several versions with one content, the oldest is the one whose differences undo no later change. */
-    private static Optional<FileVersion> findNextVersion(
-            VersionGraph graph, long digest, @Nullable VersionPosition previous) {
-        return graph.streamVersions(digest)
-                .filter(version -> previous == null || !graph.isOrdered(version.getEpoch(), previous.getEpoch()))
+    public Optional<FileVersion> findLastVersion(long digest) {
+        return findLast(version -> version.getDigest() == digest);
+    }
+
+    /** Returns the result of the last edit. A node's first file may be of any age. */
+    public Optional<FileVersion> findNewestVersion() {
+        return findLast(version -> version.getParentEpochsCount() > 0)
+                .or(() -> versionsByEpoch.values().stream().findFirst());
+    }
+
+    public boolean hasSuccessor(FileVersion version) {
+        return findLast(other -> other.getParentEpochsList().contains(version.getEpoch()))
+                .isPresent();
+    }
+
+    /** Whether a node that can hold a file has accepted the content {@code digest} after the version {@code epoch}. */
+    public boolean isAcceptedAfter(long digest, long epoch) {
+        return findLast(version ->
+                        version.getDigest() == digest && version.hasShape() && precedes(epoch, version.getEpoch()))
+                .isPresent();
+    }
+
+    /** Returns the digests of the version {@code epoch} and its ancestors, oldest first. */
+    public List<Long> listDigestsUpTo(long epoch) {
+        Set<Long> ancestors = collectAncestors(epoch);
+        return versionsByEpoch.values().stream()
+                .filter(version -> ancestors.contains(version.getEpoch()))
+                .map(FileVersion::getDigest)
+                .toList();
+    }
+
+    /** Whether the version {@code epoch} has the changes of {@code changeEpoch}, which may name no version. */
+    boolean includesChange(long epoch, long changeEpoch) {
+        return versionsByEpoch.containsKey(changeEpoch)
+                ? collectAncestors(epoch).contains(changeEpoch)
+                : changeEpoch <= epoch;
+    }
+
+    boolean precedes(long earlierEpoch, long laterEpoch) {
+        return earlierEpoch != laterEpoch && collectAncestors(laterEpoch).contains(earlierEpoch);
+    }
+
+    /** Returns the last version with the content of {@code epoch}: a node cannot notice an edit and its reversal. */
+    long findLatestEpoch(long epoch) {
+        return Optional.ofNullable(versionsByEpoch.get(epoch))
+                .flatMap(version -> findLastVersion(version.getDigest()))
+                .map(FileVersion::getEpoch)
+                .orElse(epoch);
+    }
+
+    private Optional<FileVersion> findNextVersion(long digest, long previousEpoch, boolean isUnchanged) {
+        if (previousEpoch == 0) {
+            return findLastVersion(digest);
+        }
+        Set<Long> ancestors = collectAncestors(previousEpoch);
+        return versionsByEpoch.values().stream()
+                .filter(version -> version.getDigest() == digest
+                        && (!ancestors.contains(version.getEpoch())
+                                || (isUnchanged && version.getEpoch() == previousEpoch)))
                 .findFirst();
     }
 
-    private static Optional<FileVersion> findStoredVersion(VersionGraph graph, long digest, long storedEpoch) {
-        return graph.streamVersions(digest)
-                .reduce((earlier, later) -> later.getEpoch() <= storedEpoch ? later : earlier);
+    private Optional<FileVersion> findLast(Predicate<FileVersion> condition) {
+        return versionsByEpoch.values().stream().filter(condition).reduce((_, later) -> later);
     }
 
-    private static FileVersion.Builder appendVersion(RegistryRoot.Builder root, long digest) {
-        if (root.getFileVersionsCount() >= MAX_VERSION_COUNT) {
-            root.removeFileVersions(0);
+    /** Returns {@code epoch} and its ancestors. */
+    private Set<Long> collectAncestors(long epoch) {
+        Set<Long> ancestors = new HashSet<>();
+        for (Deque<Long> pending = new ArrayDeque<>(List.of(epoch)); !pending.isEmpty(); pending.remove()) {
+            if (ancestors.add(pending.element()) && versionsByEpoch.containsKey(pending.element())) {
+                pending.addAll(versionsByEpoch.get(pending.element()).getParentEpochsList());
+            }
         }
-        root.setEpoch(root.getEpoch() + 1);
-        return root.addFileVersionsBuilder().setEpoch(root.getEpoch()).setDigest(digest);
-    }
-
-    private static FileVersion.Builder getBuilder(RegistryRoot.Builder root, FileVersion version) {
-        List<FileVersion> versions = root.getFileVersionsList();
-        return root.getFileVersionsBuilder(versions.indexOf(version));
-    }
-
-    private static VersionGraph createGraph(RegistryRoot root) {
-        return new VersionGraph(root.getFileVersionsList());
+        return ancestors;
     }
 }

@@ -143,6 +143,8 @@ public record RegistryTransfer(AccountRegistry registry) {
             List<Assignment> restored = AddressHistory.parseFrom(image.getValue()).getAssignmentsList().stream()
                     .map(assignment -> assignment.toBuilder()
                             .clearStartEpoch()
+                            .clearOwnerFingerprint()
+                            .clearIsWaiting()
                             .setRemovalEpoch(assignment.getRemovalEpoch() == 0 ? 0 : RESTORED_REMOVAL_EPOCH)
                             .build())
                     .toList();
@@ -158,7 +160,7 @@ public record RegistryTransfer(AccountRegistry registry) {
 
     /**
      * Ends the restored assignment of {@code address} and returns its mailbox. The present user gets an empty one. A
-     * later line whose hash has the nonzero {@code fingerprint} undoes the removal.
+     * later line whose hash has the nonzero {@code fingerprint} waits for the operator.
      */
     public Optional<String> detachMailbox(String address, long fingerprint) {
         List<Assignment> restored = reserveMailbox(address);
@@ -188,13 +190,17 @@ public record RegistryTransfer(AccountRegistry registry) {
     /** Records that {@code address} has no user, so that its next user gets an empty mailbox. */
     public void recordMissingUser(String address) {
         registry.recordedNames.addNames(List.of(address));
-        long epoch =
-                registry.updateRoot(root -> root.setEpoch(root.getEpoch() + 1)).getEpoch();
         registry.updateHistory(address, history -> {
-            AddressAccounts accounts = new AddressAccounts(address, history);
-            if (!accounts.isRemoved()) {
-                accounts.endAccount(ByteString.EMPTY, epoch);
-            }
+            Assignment last = history.isEmpty()
+                    ? Assignment.newBuilder().setMailbox(address).build()
+                    : history.removeLast();
+            history.add(
+                    last.getRemovalEpoch() == 0
+                            ? last.toBuilder()
+                                    .clearCredential()
+                                    .setRemovalEpoch(RESTORED_REMOVAL_EPOCH)
+                                    .build()
+                            : last);
         });
     }
 }

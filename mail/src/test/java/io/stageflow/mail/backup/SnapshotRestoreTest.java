@@ -16,6 +16,7 @@ import io.stageflow.core.graph.KeyDirectory;
 import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.testing.InMemoryRuntime;
+import io.stageflow.mail.directory.AccountIds;
 import io.stageflow.mail.directory.FileUserStore;
 import io.stageflow.mail.directory.LdapUserStore;
 import io.stageflow.mail.directory.LocalDomains;
@@ -289,6 +290,29 @@ class SnapshotRestoreTest {
                 .hasMessageContaining("earlier mailboxes=[" + ANN + "]");
     }
 
+    @Test
+    void restoresMailboxesByIdWhateverTheAddressesAndHashes() throws Exception {
+        String bobId = "id=" + AccountIds.formatId("bob@a.test");
+        original = replaceCluster(original, "user ann@a.test * id=1\n" + formatUser("bob@a.test", "b"));
+        original.deliverMessage(original.resolveMailbox(ANN));
+        original.deliverMessage(original.resolveMailbox("bob@a.test"));
+        writeBackup(KeyShard.ALL);
+        rebuilt = replaceCluster(
+                rebuilt,
+                "user ann@a.test * id=2\nuser smith@a.test * id=1\nuser robert@a.test * " + bobId + "\n"
+                        + formatUser("bob@a.test", "b"));
+
+        restoreBackup();
+
+        assertThat(List.of(ANN, "smith@a.test", "robert@a.test"))
+                .map(rebuilt::countMessages)
+                .containsExactly(0L, 1L, 1L);
+        assertThatThrownBy(() -> rebuilt.resolveMailbox("bob@a.test")).hasMessageContaining("unavailable");
+        assertThat(reports).noneMatch(report -> report.contains("no user"));
+        assertThat(new AccountMailboxes(new StoredMailClient(rebuilt)).findCurrentUser("bob@a.test"))
+                .contains("robert@a.test");
+    }
+
     private void prepareRenameToReusedAddress() throws Exception {
         original = replaceCluster(original, formatUser(ANN, "a") + formatUser("bob@a.test", "b"));
         original.deliverMessage(original.resolveMailbox(ANN));
@@ -392,6 +416,8 @@ class SnapshotRestoreTest {
                     switch (path) {
                         case "/mailboxes/resolve" ->
                             directory.findMailbox(name).join().orElse("");
+                        case "/mailboxes/id-owner" ->
+                            directory.findIdOwner(name).join().orElse("");
                         case "/restore/start" -> target.startRestore(name);
                         case "/restore/id" -> target.assignRestoreId(name);
                         case "/restore/user" -> target.checkUser(name);

@@ -74,6 +74,10 @@ class FileUserStoreTest {
             user bob@a.test hunter2        | the password must be
             user bob@c.test *              | configured domains
             user bob@a.test * 1,5G         | is not a size
+            user bob@a.test * id=          | expected id=ID
+            user bob@a.test * id=1 id=2    | expected one id
+            user bob@a.test id=1           | after the password hash
+            user bob@a.test * id=mbx-Ym9i  | incomplete or altered
             bob@a.test:hunter2             | expected 'user
             alias bob@a.test nobody@a.test | has no entry
             alias bob@a.test bob@a.test    | expands to 0 mailboxes
@@ -122,6 +126,39 @@ class FileUserStoreTest {
     }
 
     @Test
+    void rejectsTwoUsersWithOneId() {
+        assertThatThrownBy(() -> openDirectory("user ann@a.test * id=7\nuser bob@a.test * 1G ID=7"))
+                .hasMessageContaining("line 2: bob@a.test has the same id as line 1");
+    }
+
+    @Test
+    void ignoresADamagedIndex() throws IOException {
+        openDirectory("user ann@a.test *");
+        byte[] index = Files.readAllBytes(testDirectory.resolve("users.index"));
+        Path copy = testDirectory.resolve("copy");
+        for (int offset = 0; offset < index.length; offset++) {
+            index[offset] ^= 4;
+            assertThat(UserIndex.openIndex(Files.write(copy, index)))
+                    .as("offset=%d", offset)
+                    .isNull();
+            index[offset] ^= 4;
+        }
+        assertThat(UserIndex.openIndex(Files.write(copy, index))).isNotNull();
+    }
+
+    @Test
+    void loadsAFileThatIsReplacedBetweenAllChecks() throws IOException {
+        TestNode node = new TestNode(cluster, testDirectory);
+        StringBuilder lines = new StringBuilder();
+        for (int index = 0; index < 3; index++) {
+            node.writeContent(TestNode.formatContent(
+                    lines.append("user u%d@a.test *\n".formatted(index)).toString()));
+            node.store.checkForChange();
+        }
+        assertThat(node.resolveMailbox("u1@a.test")).isEqualTo("u1@a.test");
+    }
+
+    @Test
     void namesUtf16WithoutAByteOrderMark() {
         assertThatThrownBy(() -> openDirectory("user ann@a.test *".replaceAll("[ -~]", "$0\0")))
                 .hasMessageContaining("UTF-16");
@@ -164,6 +201,11 @@ class FileUserStoreTest {
         Files.writeString(testDirectory.resolve("users.txt"), content);
         store.checkForChange();
         store.checkForChange();
+        UserFileStatus.Hold hold = store.getStatus().hold();
+        if (hold != null) {
+            store.confirmVersion(hold.version());
+        }
+        store.synchronizeRegistry();
     }
 
     private void openDirectory(String content) throws IOException {

@@ -2,9 +2,7 @@ package io.stageflow.mail.directory;
 
 import static io.stageflow.mail.directory.TestNode.formatUser;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.LdapAccounts;
 import io.stageflow.testsupport.ExpectedFailure;
@@ -47,8 +45,8 @@ class RegistryLossTest {
         cluster.loseStateAndReplayLog();
         node.restartNode(formatUser(BOB, "second"));
         TestNode wipedNode = new TestNode(cluster, testDirectory, formatUser(BOB, "second"));
-        assertLoginUnavailable(node, BOB);
-        assertLoginUnavailable(wipedNode, BOB);
+        node.assertUnavailable(BOB);
+        wipedNode.assertUnavailable(BOB);
         assertThat(node.resolveMailbox("ann@a.test")).isEqualTo("ann@a.test");
 
         cluster.createAssignments(node.directory).attachMailbox(BOB, secondMailbox);
@@ -59,12 +57,13 @@ class RegistryLossTest {
     void doesNotRenameALostAccount() throws IOException {
         cluster.loseKeys(key -> key.equals(ROOT_KEY + BOB));
         node.loadFile(formatUser(CAROL, "second"), "alias " + BOB + " " + CAROL);
-        assertLoginUnavailable(node, CAROL);
+        node.assertUnavailable(CAROL);
     }
 
     @Test
     void keepsAssignmentsIfOnlyTheRootIsLost() throws IOException {
         node.loadFile(formatUser(BOB, "third"));
+        node.attachMailbox(BOB, secondMailbox);
         cluster.loseKeys(ROOT_KEY::equals);
         node.restartNode(formatUser(BOB, "third"));
         assertThat(node.logIn(BOB, "third")).isEqualTo(secondMailbox);
@@ -78,6 +77,8 @@ class RegistryLossTest {
         node.restartNode(formatUser(CAROL, "first"));
         node.loadFile();
         node.loadFile(formatUser(CAROL, "first"));
+        node.assertUnavailable(CAROL);
+        node.attachMailbox(CAROL, CAROL);
         assertThat(node.logIn(CAROL, "first")).isEqualTo(CAROL);
     }
 
@@ -103,7 +104,12 @@ class RegistryLossTest {
                 .isEqualTo(secondMailbox);
     }
 
-    private static void assertLoginUnavailable(TestNode node, String address) {
-        assertThatThrownBy(() -> node.logIn(address, "second")).hasCauseInstanceOf(UnavailableException.class);
+    @Test
+    void keepsTheMailboxOfAnIdIfEveryRecordIsLost() throws IOException {
+        String line = formatUser(BOB, "second") + " id=" + AccountIds.formatId(secondMailbox);
+        cluster.loseStateAndReplayLog();
+        node.wipeDisk();
+        node.restartNode(line);
+        assertThat(node.logIn(BOB, "second")).isEqualTo(secondMailbox);
     }
 }

@@ -4,6 +4,7 @@ import static io.stageflow.mail.directory.TestNode.formatUser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.stageflow.mail.directory.UserFileStatus.WaitingUser;
 import io.stageflow.mail.proto.AddressHistory;
 import io.stageflow.mail.proto.Assignment;
 import io.stageflow.mail.proto.RegisterImage;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +36,10 @@ import org.junit.jupiter.api.io.TempDir;
 class RegistryUpgradeTest {
     private static final String REGISTER_PREFIX = "register.";
     private static final String MAILBOX_PREFIX = "mailbox.";
+    /** The index that release 0.1.0 wrote for the users ann@a.test and bob@a.test. */
+    private static final String VERSION_1_INDEX =
+            "U0ZVU0VSUwEdaQeE4IHcVgAAAAAAAABEAAAAAAAAAAIAAAAOCgphbm5AYS50ZXN0KAEAAA"
+                    + "AOCgpib2JAYS50ZXN0KAIAAAAAAAAAAPpH/gAAAAAgAAAAAAAAAAAMsI8AAAAAMg==";
 
     @TempDir
     Path testDirectory;
@@ -53,12 +59,7 @@ class RegistryUpgradeTest {
     @Test
     void keepsEveryAssignmentOnAnUpgradedNodeAndOnANewOne() throws IOException {
         writeRegisters();
-        cluster.isUnavailable = true;
-        TestNode upgraded = new TestNode(cluster, testDirectory);
-        upgraded.wipeDisk();
-        Files.write(upgraded.indexFile, decodeProperty("index"));
-        cluster.isUnavailable = false;
-        upgraded.restartNode(fixture.getProperty("file"));
+        TestNode upgraded = upgradeNode(decodeProperty("index"), fixture.getProperty("file"));
         checkAssignments(List.of(upgraded, new TestNode(cluster, testDirectory, fixture.getProperty("file"))));
     }
 
@@ -108,6 +109,57 @@ class RegistryUpgradeTest {
         assertThat(node.logIn(address, "next")).isEqualTo(address + "~next");
     }
 
+    @Test
+    void servesUnchangedLinesAndWritesNothingDuringARollingUpgrade() throws IOException {
+        writeRegisters();
+        cluster.isUpgrading = true;
+        String file = fixture.getProperty("file");
+        TestNode node = upgradeNode(decodeProperty("index"), file);
+        Map<String, String> mailboxes = readProperties(MAILBOX_PREFIX);
+        mailboxes.forEach(
+                (address, mailbox) -> assertThat(node.resolveMailbox(address)).isEqualTo(mailbox));
+
+        node.loadFile(file.replaceFirst("user plain@.*", ""));
+        node.restartNode(file.replaceFirst("user replaced@.*", "user replaced@a.test *"), "user new@a.test *");
+        List.of("plain@a.test", "replaced@a.test", "new@a.test").forEach(node::assertUnavailable);
+        assertThat(node.indexFile).hasBinaryContent(decodeProperty("index"));
+        for (Map.Entry<String, String> register :
+                readProperties(REGISTER_PREFIX).entrySet()) {
+            RegisterUpdate update = RegisterUpdate.parseFrom(Base64.getDecoder().decode(register.getValue()));
+            if (update.getIndex() == 0) {
+                assertThat(readRegister(getRegisterName(register.getKey())))
+                        .isEqualTo(update.getNewValue().toByteArray());
+            }
+        }
+
+        cluster.isUpgrading = false;
+        assertThat(node.resolveMailbox("new@a.test")).isEqualTo("new@a.test");
+        assertThat(node.store.getStatus().waitingUsers())
+                .extracting(WaitingUser::address)
+                .containsExactly("plain@a.test", "replaced@a.test");
+    }
+
+    @Test
+    void keepsMailFromBeforeTheRegistryWithThePresentUsersOnly() throws IOException {
+        List.of("ann@a.test", "bob@a.test", "carol@a.test").forEach(cluster::deliverMessage);
+        TestNode node = upgradeNode(Base64.getDecoder().decode(VERSION_1_INDEX));
+        node.loadFile(formatUser("bob@a.test", "second"), formatUser("carol@a.test", "second"), "user dave@a.test *");
+        assertThat(node.resolveMailbox("ann@a.test")).isEqualTo("ann@a.test");
+        assertThat(node.resolveMailbox("dave@a.test")).isEqualTo("dave@a.test");
+        assertThat(node.logIn("bob@a.test", "second")).isNotEqualTo("bob@a.test");
+        node.assertUnavailable("carol@a.test");
+    }
+
+    private TestNode upgradeNode(byte[] index, String... lines) throws IOException {
+        cluster.isUnavailable = true;
+        TestNode node = new TestNode(cluster, testDirectory);
+        node.wipeDisk();
+        Files.write(node.indexFile, index);
+        cluster.isUnavailable = false;
+        node.restartNode(lines);
+        return node;
+    }
+
     /** An update returns the register's value, and this one changes none. */
     private byte[] readRegister(String name) {
         return cluster.executeCommand(
@@ -143,6 +195,12 @@ class RegistryUpgradeTest {
         });
         for (TestNode node : nodes) {
             node.loadFile(changedLines.toArray(String[]::new));
+            if (node == nodes.getFirst()) {
+                assertThat(node.store.getStatus().waitingUsers().stream()
+                                .collect(Collectors.toMap(WaitingUser::address, WaitingUser::candidateMailbox)))
+                        .isEqualTo(mailboxes);
+                mailboxes.forEach(node::attachMailbox);
+            }
             mailboxes.forEach((address, mailbox) ->
                     assertThat(node.logIn(address, "changed")).isEqualTo(mailbox));
         }

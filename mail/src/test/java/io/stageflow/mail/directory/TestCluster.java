@@ -27,6 +27,7 @@ final class TestCluster implements KeyedClient, AutoCloseable {
 
     final Set<String> accessedKeys = ConcurrentHashMap.newKeySet();
     volatile boolean isUnavailable;
+    volatile boolean isUpgrading;
 
     private volatile InMemoryRuntime<Delivery> runtime = createRuntime();
     private volatile Function<String, InMemoryRuntime<Delivery>> runtimeByKey = _ -> runtime;

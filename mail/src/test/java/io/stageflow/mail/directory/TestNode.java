@@ -1,5 +1,8 @@
 package io.stageflow.mail.directory;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stageflow.core.graph.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +32,7 @@ final class TestNode {
         this.nodeDirectory = Files.createTempDirectory(parentDirectory, "node");
         wipeDisk();
         startNode(lines);
+        confirmHeldFile();
     }
 
     static String formatUser(String address, String password) {
@@ -40,19 +44,57 @@ final class TestNode {
         indexFile = Files.createTempDirectory(nodeDirectory, "data").resolve("users.index");
     }
 
+    /** Confirms the file if the node holds it. */
     void restartNode(String... lines) throws IOException {
+        restartWithoutConfirming(lines);
+        confirmHeldFile();
+    }
+
+    void restartWithoutConfirming(String... lines) throws IOException {
         directory.close();
         startNode(lines);
     }
 
+    /** Confirms the file if the node holds it. */
     void loadFile(String... lines) throws IOException {
-        writeFile(lines);
+        offerFile(lines);
+        confirmHeldFile();
+    }
+
+    void offerFile(String... lines) throws IOException {
+        offerContent(formatContent(lines));
+    }
+
+    void offerContent(String content) throws IOException {
+        writeContent(content);
         store.checkForChange();
         store.checkForChange();
         store.synchronizeRegistry();
     }
 
-    /** Ends the wait for other nodes to record a version, and the validity of the last read of the registry. */
+    void confirmHeldFile() throws IOException {
+        UserFileStatus.Hold hold = store.getStatus().hold();
+        if (hold != null) {
+            store.confirmVersion(hold.version());
+            store.synchronizeRegistry();
+        }
+    }
+
+    void attachMailbox(String address, String mailbox) {
+        store.synchronizeRegistry();
+        cluster.createAssignments(directory).attachMailbox(address, mailbox);
+    }
+
+    void detachMailbox(String address) {
+        store.synchronizeRegistry();
+        cluster.createAssignments(directory).detachMailbox(address);
+    }
+
+    void assertUnavailable(String address) {
+        assertThatThrownBy(() -> resolveMailbox(address)).as(address).hasCauseInstanceOf(UnavailableException.class);
+    }
+
+    /** Ends the validity of the last read of the registry. */
     void advanceClock() {
         advanceClock(Duration.ofHours(1));
     }
@@ -72,7 +114,8 @@ final class TestNode {
     }
 
     private void startNode(String... lines) throws IOException {
-        store = new FileUserStore(writeFile(lines), indexFile, TestCluster.DOMAINS, nowNanos::get);
+        store = new FileUserStore(writeContent(formatContent(lines)), indexFile, TestCluster.DOMAINS);
+        store.setFormatCondition(() -> !cluster.isUpgrading);
         directory = cluster.startDirectory(
                 store,
                 () -> !isIsolated && !Thread.currentThread().getName().equals("directory-registry"),
@@ -80,9 +123,12 @@ final class TestNode {
         store.synchronizeRegistry();
     }
 
-    Path writeFile(String... lines) throws IOException {
-        Path newFile =
-                Files.writeString(nodeDirectory.resolve("new.txt"), "user ann@a.test *\n" + String.join("\n", lines));
+    static String formatContent(String... lines) {
+        return "user ann@a.test *\n" + String.join("\n", lines) + "\n";
+    }
+
+    Path writeContent(String content) throws IOException {
+        Path newFile = Files.writeString(nodeDirectory.resolve("new.txt"), content);
         Files.setLastModifiedTime(newFile, FileTime.fromMillis(1000L * ++writeCount));
         return Files.move(newFile, nodeDirectory.resolve("users.txt"), StandardCopyOption.ATOMIC_MOVE);
     }

@@ -6,18 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.MailboxAssignments.Mailbox;
+import io.stageflow.mail.directory.UserFileStatus.WaitingUser;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.client.MailboxClient;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The owner of a mailbox does not depend on which node loaded which version of the user file, or when. */
+/** A line without an id gets its own mailbox or a temporary error, whichever node has loaded which version (I15). */
 class UserFileOrderTest {
     private static final String BOB = "bob@a.test";
     private static final String CAROL = "carol@a.test";
@@ -31,182 +34,166 @@ class UserFileOrderTest {
     private final TestCluster cluster = new TestCluster();
 
     @Test
-    void ignoresARemovalThatAReconnectedNodeRepeats() throws IOException {
+    void makesAChangedHashWaitOnEveryNodeUntilTheOperatorDecides() throws IOException {
+        String catchAll = "alias @a.test ann@a.test";
+        TestNode node = startNode(formatUser(BOB, "first"), catchAll);
+        TestNode late = startNode(formatUser(BOB, "first"), catchAll);
+        node.loadFile(formatUser(BOB, "second"), catchAll);
+        assertThat(node.store.getStatus().waitingUsers()).containsExactly(new WaitingUser(BOB, BOB));
+        assertThatThrownBy(() -> node.logIn(BOB, "second")).hasCauseInstanceOf(UnavailableException.class);
+        node.restartNode(formatUser(BOB, "second"), catchAll);
+        List.of(node, late).forEach(each -> each.assertUnavailable(BOB));
+
+        node.attachMailbox(BOB, BOB);
+        late.assertUnavailable(BOB);
+        late.loadFile(formatUser(BOB, "second"), catchAll);
+        for (TestNode each : List.of(node, late, startNode(formatUser(BOB, "second"), catchAll))) {
+            assertThat(each.logIn(BOB, "second")).isEqualTo(BOB);
+            assertThat(each.store.getStatus().waitingUserCount()).isZero();
+        }
+    }
+
+    @Test
+    void showsAChangedHashToANodeThatNeverHadTheFormerOne() throws IOException {
+        startNode(formatUser(BOB, "first"));
+        startNode(formatUser(BOB, "second")).assertUnavailable(BOB);
+    }
+
+    @Test
+    void showsAChangedHashToANodeThatMissedTheAddition() throws IOException {
+        TestNode late = startNode();
+        startNode().loadFile(formatUser(BOB, "first"));
+        late.loadFile(formatUser(BOB, "second"));
+        late.assertUnavailable(BOB);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", DISABLED_BOB})
+    void makesAReturningHashWait(String intermediateLine) throws IOException {
+        TestNode node = startNode(formatUser(BOB, "initial"));
+        node.loadFile(intermediateLine);
+        node.loadFile(formatUser(BOB, "initial"));
+        node.assertUnavailable(BOB);
+        node.detachMailbox(BOB);
+        assertThat(node.logIn(BOB, "initial")).isNotEqualTo(BOB);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"first", "second"})
+    void remembersARemovalThatWasNeverRecorded(String nextPassword) throws IOException {
+        TestNode node = startNode(formatUser(BOB, "first"));
+        node.isIsolated = true;
+        node.loadFile();
+        assertThat(node.directory.authenticate(BOB, "first").join()).isEmpty();
+        assertThat(node.resolveMailbox("ann@a.test")).isEqualTo("ann@a.test");
+        node.restartNode(formatUser(BOB, nextPassword));
+        var lookup = node.directory.resolveRecipient(BOB);
+        assertThat(lookup).isNotDone();
+        node.isIsolated = false;
+        node.store.synchronizeRegistry();
+        assertThatThrownBy(lookup::join).hasCauseInstanceOf(UnavailableException.class);
+        assertThat(node.store.getStatus().waitingUserCount()).isOne();
+    }
+
+    @Test
+    void givesANewHashAfterARemovalAnEmptyMailboxOnEveryNode() throws IOException {
         TestNode current = startNode(formatUser(BOB, "first"));
         TestNode late = startNode(formatUser(BOB, "first"));
-        late.isIsolated = true;
-        for (String line : List.of(DISABLED_BOB, "", formatUser(BOB, "second"))) {
-            current.loadFile(line);
-            late.loadFile(line);
-        }
-        String mailbox = current.logIn(BOB, "second");
-        late.isIsolated = false;
-        assertThat(late.logIn(BOB, "second")).isEqualTo(mailbox).isNotEqualTo(BOB);
-        assertThat(current.logIn(BOB, "second")).isEqualTo(mailbox);
-    }
-
-    @Test
-    void keepsADetachThatFollowsARename() throws IOException {
-        TestNode current = startNode(formatUser(BOB, "first"));
         TestNode stopped = startNode(formatUser(BOB, "first"));
-        current.loadFile(formatUser(CAROL, "first"), RENAME_ALIAS);
-        cluster.createAssignments(current.directory).detachMailbox(CAROL);
-        String mailbox = current.logIn(CAROL, "first");
-        stopped.restartNode(formatUser(CAROL, "first"), RENAME_ALIAS);
-        assertThat(stopped.logIn(CAROL, "first")).isEqualTo(mailbox).isNotEqualTo(BOB);
-    }
-
-    @Test
-    void givesAFormerUserItsOwnMailboxOnAnOutdatedNode() throws IOException {
-        TestNode current = startNode(formatUser(BOB, "initial"));
-        TestNode late = startNode(formatUser(BOB, "initial"));
-        for (String line : List.of(formatUser(BOB, "first"), DISABLED_BOB, "", formatUser(BOB, "second"))) {
-            current.loadFile(line);
-        }
-        late.loadFile(formatUser(BOB, "first"));
-        assertThat(late.logIn(BOB, "first")).isEqualTo(BOB);
-        assertThat(startNode(formatUser(BOB, "first")).logIn(BOB, "first")).isEqualTo(BOB);
-    }
-
-    @Test
-    void keepsARestoredAccountThroughAPasswordChange() throws IOException {
-        TestNode node = startNode(formatUser(BOB, "first"));
-        for (String line : List.of("", formatUser(BOB, "other"), formatUser(BOB, "first"), formatUser(BOB, "second"))) {
-            node.loadFile(line);
-        }
-        assertThat(node.logIn(BOB, "second")).isEqualTo(BOB);
-    }
-
-    @Test
-    void failsTemporarilyForAnOldVersionThatNoOtherNodeHad() throws IOException {
-        TestNode current = startNode(formatUser(BOB, "initial"));
-        TestNode late = startNode(formatUser(BOB, "initial"));
         current.loadFile();
         current.loadFile(formatUser(BOB, "second"));
         String mailbox = current.logIn(BOB, "second");
-        loadAfterTimeout(late, formatUser(BOB, "first"));
-        assertLoginUnavailable(late, "first");
-        assertLoginUnavailable(startNode(formatUser(BOB, "older")), "older");
-        for (TestNode node : List.of(current, late)) {
-            node.loadFile(formatUser(BOB, "third"));
-            assertThat(node.logIn(BOB, "third")).isEqualTo(mailbox);
+        assertThat(mailbox).isNotEqualTo(BOB);
+        late.assertUnavailable(BOB);
+        assertThatThrownBy(() -> late.detachMailbox(BOB)).hasMessageContaining("has a newer line");
+
+        late.loadFile();
+        late.loadFile(formatUser(BOB, "second"));
+        stopped.restartNode(formatUser(BOB, "second"));
+        for (TestNode node : List.of(current, late, stopped, startNode(formatUser(BOB, "second")))) {
+            assertThat(node.logIn(BOB, "second")).isEqualTo(mailbox);
         }
     }
 
     @Test
-    void recordsARemovalThatOnlyALateNodeLoaded() throws IOException {
-        TestNode current = startNode(formatUser(BOB, "first"));
-        TestNode late = startNode(formatUser(BOB, "first"));
-        current.loadFile(formatUser(BOB, "second"));
-        loadAfterTimeout(late);
-        late.loadFile(formatUser(BOB, "second"));
-        assertThat(current.logIn(BOB, "second"))
-                .isEqualTo(late.logIn(BOB, "second"))
-                .isNotEqualTo(BOB);
+    void keepsADecisionWhenALateNodeRepeatsTheRemoval() throws IOException {
+        TestNode current = startNode(DISABLED_BOB);
+        TestNode late = startNode(DISABLED_BOB);
+        current.loadFile();
+        current.loadFile(DISABLED_BOB);
+        current.assertUnavailable(BOB);
+        current.attachMailbox(BOB, BOB);
+        late.loadFile();
+        late.loadFile(DISABLED_BOB);
+        assertThat(List.of(current.resolveMailbox(BOB), late.resolveMailbox(BOB)))
+                .containsOnly(BOB);
+
+        current.loadFile();
+        current.loadFile(DISABLED_BOB);
+        current.assertUnavailable(BOB);
     }
 
     @Test
-    void keepsARestoredAccountAfterAnOldRemovalThatNoOtherNodeHad() throws IOException {
-        TestNode current = startNode(formatUser(BOB, "first"));
-        TestNode late = startNode(formatUser(BOB, "first"));
-        for (String line : List.of("", formatUser(BOB, "first"), formatUser(BOB, "second"))) {
-            current.loadFile(line);
-        }
-        loadAfterTimeout(late, "user dave@a.test *");
-        late.loadFile(formatUser(BOB, "second"));
-        assertThat(List.of(current.logIn(BOB, "second"), late.logIn(BOB, "second")))
+    void makesAPossibleRenameWait() throws IOException {
+        TestNode node = startNode(formatUser(BOB, "first"));
+        TestNode stopped = startNode(formatUser(BOB, "first"));
+        node.loadFile(formatUser(CAROL, "first"), RENAME_ALIAS);
+        List.of(BOB, CAROL).forEach(node::assertUnavailable);
+        assertThat(node.store.getStatus().waitingUsers()).containsExactly(new WaitingUser(CAROL, BOB));
+        node.attachMailbox(CAROL, BOB);
+        stopped.restartNode(formatUser(CAROL, "first"), RENAME_ALIAS);
+        assertThat(List.of(node.resolveMailbox(BOB), stopped.logIn(CAROL, "first")))
                 .containsOnly(BOB);
     }
 
     @Test
-    void letsTheOperatorDecideAfterTheOnlyNodeWithARemovalIsLost() throws IOException {
-        TestNode lost = startNode(formatUser(BOB, "first"));
+    void makesAnotherFormOfTheDomainWait() throws IOException {
+        TestNode node = startNode(formatUser("bob@straße.test", "first"));
+        node.loadFile(formatUser("bob@xn--strae-oqa.test", "second"));
+        assertThat(node.store.getStatus().waitingUsers())
+                .containsExactly(new WaitingUser("bob@xn--strae-oqa.test", "bob@straße.test"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotMistakeASuccessorForARename(boolean hasAlias) throws IOException {
+        TestNode node = startNode(formatUser(BOB, "first"));
+        node.loadFile(formatUser(CAROL, hasAlias ? "second" : "first"), hasAlias ? RENAME_ALIAS : "");
+        assertThat(node.resolveMailbox(CAROL)).isEqualTo(CAROL);
+    }
+
+    @Test
+    void readsNoRegisterForAnUnchangedLine() throws IOException {
+        TestNode node = startNode(formatUser(BOB, "first"));
+        node.loadFile(formatUser(BOB, "first") + " 1G", formatUser(CAROL, "first"));
+        assertThat(node.logIn(BOB, "first")).isEqualTo(BOB);
+        assertThat(cluster.accessedKeys).noneMatch(key -> key.contains(BOB));
+    }
+
+    @Test
+    void attachesAndDetachesMailboxes() throws IOException {
         TestNode node = startNode(formatUser(BOB, "first"));
         cluster.deliverMessage(BOB);
-        lost.loadFile();
-        loadAfterTimeout(node, formatUser(BOB, "second"), formatUser(CAROL, "first"));
-        assertThat(node.logIn(CAROL, "first")).isEqualTo(CAROL);
-        assertLoginUnavailable(node, "second");
+        node.loadFile();
         MailboxAssignments assignments = cluster.createAssignments(node.directory);
         assertThat(assignments.listMailboxes(BOB)).containsExactly(new Mailbox(BOB, 1, false));
+        node.loadFile(formatUser(BOB, "second"));
+        assertThatThrownBy(() -> assignments.attachMailbox(BOB, "typo@a.test")).hasMessageContaining("does not exist");
         assignments.attachMailbox(BOB, BOB);
-        loadAfterTimeout(node, formatUser(BOB, "third"));
-        node.loadFile(formatUser(BOB, "fourth"));
-        assertThat(node.logIn(BOB, "fourth")).isEqualTo(BOB);
+        assertThat(startNode(formatUser(BOB, "second")).logIn(BOB, "second")).isEqualTo(BOB);
+        assignments.detachMailbox(BOB);
+        assertThat(assignments.listMailboxes(BOB))
+                .containsExactly(new Mailbox(BOB, 1, false), new Mailbox(node.logIn(BOB, "second"), 0, true));
     }
 
     @Test
-    void continuesAfterTheLossOfTheOnlyNodeWithAnUndoneRemoval() throws IOException {
-        TestNode lost = startNode(formatUser(BOB, "first"));
-        TestNode node = startNode(formatUser(BOB, "first"));
-        lost.loadFile();
-        lost.loadFile(formatUser(BOB, "first"));
-        loadAfterTimeout(node, formatUser(BOB, "second"));
-        assertThat(node.logIn(BOB, "second")).isEqualTo(BOB);
-        loadAfterTimeout(node, "user dave@a.test *");
-        node.loadFile(formatUser(BOB, "third"));
-        assertThat(node.logIn(BOB, "third")).isNotEqualTo(BOB);
-    }
-
-    @Test
-    void refusesADetachOnANodeWithAFormerUser() throws IOException {
-        TestNode current = startNode(formatUser(BOB, "first"));
-        TestNode outdated = startNode(formatUser(BOB, "first"));
-        current.loadFile();
-        current.loadFile(formatUser(BOB, "second"));
-        String mailbox = current.logIn(BOB, "second");
-        outdated.store.synchronizeRegistry();
-        assertThatThrownBy(() -> cluster.createAssignments(outdated.directory).detachMailbox(BOB))
-                .hasMessageContaining("has a newer user");
-        assertThat(current.logIn(BOB, "second")).isEqualTo(mailbox);
-    }
-
-    @Test
-    void hidesTheMailboxOfADetachAndANewPasswordFromAnOutdatedNode() throws IOException {
-        TestNode current = startNode(formatUser(BOB, "first"));
-        TestNode outdated = startNode(formatUser(BOB, "first"));
-        cluster.createAssignments(current.directory).detachMailbox(BOB);
-        String mailbox = outdated.logIn(BOB, "first");
-        current.loadFile(formatUser(BOB, "second"));
-        assertThat(current.logIn(BOB, "second")).isEqualTo(mailbox).isNotEqualTo(BOB);
-        assertLoginUnavailable(outdated, "first");
-    }
-
-    @Test
-    void recordsARemovalThatWasLoadedBeforeARestart() throws IOException {
-        TestNode node = startNode(formatUser(BOB, "first"));
-        node.isIsolated = true;
+    void recordsMoreRemovalsThanOnePageHolds() throws IOException {
+        String[] lines = IntStream.range(0, 5000)
+                .mapToObj("user u%d@a.test *"::formatted)
+                .toArray(String[]::new);
+        TestNode node = startNode(lines);
         node.loadFile();
-        node.restartNode(formatUser(BOB, "second"));
-        node.isIsolated = false;
-        assertThat(node.logIn(BOB, "second")).isNotEqualTo(BOB);
-    }
-
-    @Test
-    void doesNotRestoreARenamedAccountThatHasAUser() throws IOException {
-        TestNode node = startNode(formatUser(BOB, "initial"));
-        node.loadFile(formatUser(CAROL, "initial"), RENAME_ALIAS);
-        node.loadFile(formatUser(CAROL, "first"), formatUser(BOB, "initial"));
-        assertThat(node.logIn(CAROL, "first")).isEqualTo(BOB);
-        assertThat(node.logIn(BOB, "initial")).isNotEqualTo(BOB);
-    }
-
-    @Test
-    void revertsARename() throws IOException {
-        TestNode node = startNode(formatUser(BOB, "first"));
-        node.loadFile(formatUser(CAROL, "first"), RENAME_ALIAS);
-        node.loadFile(formatUser(BOB, "first"));
-        assertThat(node.logIn(BOB, "first")).isEqualTo(BOB);
-    }
-
-    @Test
-    void restoresAnAccountOnlyByTheHashOfItsLastRemoval() throws IOException {
-        TestNode node = startNode(formatUser(BOB, "initial"));
-        for (String line :
-                List.of("", formatUser(BOB, "initial"), formatUser(BOB, "first"), "", formatUser(BOB, "initial"))) {
-            node.loadFile(line);
-        }
-        assertThat(node.logIn(BOB, "initial")).isNotEqualTo(BOB);
+        assertThat(startNode(lines).store.getStatus().waitingUserCount()).isEqualTo(5000);
     }
 
     @Test
@@ -214,9 +201,9 @@ class UserFileOrderTest {
         TestNode current = startNode(formatUser(BOB, "first"));
         TestNode isolated = startNode(formatUser(BOB, "first"));
         isolated.isIsolated = true;
-        cluster.createAssignments(current.directory).detachMailbox(BOB);
+        current.detachMailbox(BOB);
         isolated.advanceClock();
-        assertThatThrownBy(() -> isolated.resolveMailbox(BOB)).hasCauseInstanceOf(UnavailableException.class);
+        isolated.assertUnavailable(BOB);
         isolated.isIsolated = false;
         assertThat(isolated.resolveMailbox(BOB)).isNotEqualTo(BOB);
     }
@@ -225,55 +212,20 @@ class UserFileOrderTest {
     void raisesTheUidValidityWheneverAnAddressGetsAnotherMailbox() throws IOException {
         TestNode node = startNode(formatUser(BOB, "first"), formatUser(CAROL, "first"));
         List.of(BOB, CAROL).forEach(cluster::deliverMessage);
-        MailboxAssignments assignments = cluster.createAssignments(node.directory);
         List<Long> values = new ArrayList<>(List.of(readUidValidity(node)));
-        assignments.attachMailbox(BOB, CAROL);
+        node.attachMailbox(BOB, CAROL);
         values.add(readUidValidity(node));
-        assignments.detachMailbox(BOB);
+        node.detachMailbox(BOB);
         values.add(readUidValidity(node));
-        assignments.attachMailbox(BOB, BOB);
+        node.attachMailbox(BOB, BOB);
         values.add(readUidValidity(node));
-        assignments.attachMailbox(BOB, BOB);
+        node.attachMailbox(BOB, BOB);
         assertThat(readUidValidity(node)).isEqualTo(values.getLast());
+        for (String id : List.of("7", AccountIds.formatId(BOB))) {
+            node.loadFile(formatUser(BOB, "first") + " id=" + id);
+            values.add(readUidValidity(node));
+        }
         assertThat(values).isSorted().doesNotHaveDuplicates();
-    }
-
-    @Test
-    void raisesTheUidValidityOfARestoredAccountOnlyAfterAnotherUser() throws IOException {
-        TestNode node = startNode(formatUser(BOB, "first"));
-        cluster.deliverMessage(BOB);
-        long firstValue = readUidValidity(node);
-        node.loadFile();
-        node.loadFile(formatUser(BOB, "first"));
-        assertThat(readUidValidity(node)).isEqualTo(firstValue);
-        node.loadFile();
-        node.loadFile(formatUser(BOB, "other"));
-        long otherValue = readUidValidity(node);
-        node.loadFile(formatUser(BOB, "first"));
-        assertThat(readUidValidity(node)).isGreaterThan(otherValue);
-    }
-
-    /** The files are those of a password change, which must keep the mail. */
-    @Test
-    @ExpectedFailure(issue = "KB5", message = "mailbox of a user who replaced another in one edit")
-    void separatesUsersWhoAreReplacedInOneEdit() throws IOException {
-        TestNode node = startNode(formatUser(BOB, "first"));
-        node.loadFile(formatUser(BOB, "second"));
-        assertThat(node.logIn(BOB, "second"))
-                .as("mailbox of a user who replaced another in one edit")
-                .isNotEqualTo(BOB);
-    }
-
-    /** The files are those of an undone removal, which must return the mail. */
-    @Test
-    @ExpectedFailure(issue = "KB5", message = "mailbox of a new user with the former user's last hash")
-    void separatesUsersWithTheSameLastHash() throws IOException {
-        TestNode node = startNode(formatUser(BOB, "initial"));
-        node.loadFile();
-        node.loadFile(formatUser(BOB, "initial"));
-        assertThat(node.logIn(BOB, "initial"))
-                .as("mailbox of a new user with the former user's last hash")
-                .isNotEqualTo(BOB);
     }
 
     private TestNode startNode(String... lines) throws IOException {
@@ -284,15 +236,5 @@ class UserFileOrderTest {
         return new MailboxClient(cluster, node.resolveMailbox(BOB))
                 .readState(Folders.INBOX.getFolderId())
                 .getUidValidity();
-    }
-
-    private static void loadAfterTimeout(TestNode node, String... lines) throws IOException {
-        node.loadFile(lines);
-        node.advanceClock();
-        node.store.synchronizeRegistry();
-    }
-
-    private static void assertLoginUnavailable(TestNode node, String password) {
-        assertThatThrownBy(() -> node.logIn(BOB, password)).hasCauseInstanceOf(UnavailableException.class);
     }
 }

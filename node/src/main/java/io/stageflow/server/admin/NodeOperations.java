@@ -86,7 +86,12 @@ public final class NodeOperations {
 
     /** Whether the cluster's format excludes nodes of release 09183ccf. */
     public boolean areAllNodesUpgraded() {
-        return membership.getMap().formatVersion() >= FormatVersions.FORMAT_2;
+        return hasFormatVersion(FormatVersions.FORMAT_2);
+    }
+
+    /** Whether all nodes read {@code formatVersion}, a constant of {@link FormatVersions}. */
+    public boolean hasFormatVersion(int formatVersion) {
+        return membership.getMap().formatVersion() >= formatVersion;
     }
 
     /** Throws an {@code IllegalArgumentException} if this node is in no copyset, and so can accept no request. */

@@ -205,6 +205,10 @@ final class ClusterCommand {
             description = "Show each node's state and whom it awaits. Exits with 1 unless all are ready.")
     int showStatus(@Mixin AdminOptions admin) throws IOException, InterruptedException {
         ClusterStatus cluster = admin.sendRequest("GET", "/cluster", Map.of(), ClusterStatus.class);
+        List<String> directoryProblems =
+                findMaxMetric(cluster, "directory_stale") + findMaxMetric(cluster, "directory_waiting_users") > 0
+                        ? UserFileReport.summarizeProblems(admin)
+                        : List.of();
         admin.printResult(cluster, () -> {
             System.out.println(
                     "node  address                  accepted  undelivered  unindexed  build           state");
@@ -233,6 +237,7 @@ final class ClusterCommand {
                 System.out.println(
                         "Accepted data is lost. `cluster list-lost` lists it, and `cluster acknowledge-loss` ends this notice.");
             }
+            directoryProblems.forEach(System.out::println);
         });
         return cluster.nodes().stream().allMatch(ClusterStatus.Node::ready) ? 0 : 1;
     }

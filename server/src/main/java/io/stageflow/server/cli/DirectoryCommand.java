@@ -1,33 +1,30 @@
 package io.stageflow.server.cli;
 
 import io.stageflow.mail.application.DirectoryRoutes;
-import io.stageflow.mail.directory.FileUserStore;
+import io.stageflow.mail.application.UserFileRoutes;
+import io.stageflow.mail.directory.IdInserter;
+import io.stageflow.mail.directory.IdLookup;
 import io.stageflow.mail.directory.LocalDomains;
+import io.stageflow.mail.directory.UserFileCheck;
+import io.stageflow.server.admin.AdminClient;
+import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "directory", description = "Check user files, and assign mailboxes to users.")
+@Command(name = "directory", description = "Check and confirm user files, and assign mailboxes to users.")
 final class DirectoryCommand {
-    /** A user of the file; {@code mailbox} is its address. */
-    private record Recipient(String mailbox, long quotaBytes) {}
-
-    private record CheckResult(long entryCount, Map<String, List<Recipient>> recipients) {}
-
     private static final String ADDRESS_DESCRIPTION = "A user's address.";
 
     @Command(name = "show", description = "List the current and former mailboxes of an address.")
@@ -57,6 +54,71 @@ final class DirectoryCommand {
         printListing(admin, "POST", "/directory/detach", Map.of("address", address));
     }
 
+    @Command(
+            name = "status",
+            description =
+                    "Show each node's user file, a held one, and the users who wait for a decision. Exits with 1 if anything needs the operator.")
+    int showStatus(@Mixin AdminOptions admin) throws IOException, InterruptedException {
+        UserFileRoutes.Status status = UserFileReport.fetchStatus(admin);
+        UserFileReport report = new UserFileReport(status);
+        admin.printResult(status, () -> {
+            report.listVersions().forEach(System.out::println);
+            report.listProblems().forEach(System.out::println);
+        });
+        return report.listProblems().isEmpty() ? 0 : 1;
+    }
+
+    @Command(
+            name = "confirm",
+            description = "Use a user file that the nodes hold because it may be truncated or outdated.")
+    void confirmVersion(
+            @Mixin AdminOptions admin,
+            @Parameters(paramLabel = "VERSION", description = "As printed by 'directory status' or 'directory check'.")
+                    String version)
+            throws IOException, InterruptedException {
+        UserFileRoutes.Confirmation confirmation = admin.sendRequest(
+                "POST", "/directory/confirm", Map.of("version", version), UserFileRoutes.Confirmation.class);
+        List<Integer> nodeIds = confirmation.nodes().stream()
+                .filter(node -> Objects.equals(node.value(), true))
+                .map(NodeOperations.Result::nodeId)
+                .toList();
+        if (nodeIds.isEmpty()) {
+            throw new UserError("no node that answered holds version=%s; see 'directory status'".formatted(version));
+        }
+        admin.printResult(confirmation, () -> System.out.printf("Nodes %s now use version %s.%n", nodeIds, version));
+    }
+
+    @Command(
+            name = "add-ids",
+            description = "Add to each user of a file the id of its present mailbox. Exits with 1 if a user gets none.")
+    int addIds(
+            @Mixin AdminOptions admin,
+            @Parameters(paramLabel = "FILE", description = "A copy of the user file that the nodes have loaded.")
+                    Path userFile)
+            throws InterruptedException {
+        IdInserter.Counts counts;
+        try (AdminClient client = admin.createClient()) {
+            counts = IdInserter.insertIds(
+                    userFile,
+                    request -> Json.MAPPER.readValue(
+                            client.exchangeBytes("/directory/ids", Json.MAPPER.writeValueAsBytes(request)),
+                            IdLookup.Result.class),
+                    System.err::println);
+        } catch (IOException failure) {
+            throw new UserError(
+                    "cannot add ids to %s: %s".formatted(userFile, UserError.describeFailure(failure)), failure);
+        }
+        admin.printResult(
+                counts,
+                () -> System.out.printf(
+                        "Added %d ids to %s; %d users have none.%s%n",
+                        counts.addedIdCount(),
+                        userFile,
+                        counts.usersWithoutIdCount(),
+                        counts.addedIdCount() > 0 ? " Give every node this file." : ""));
+        return counts.usersWithoutIdCount() == 0 ? 0 : 1;
+    }
+
     @Command(name = "check", description = "Validate a user file, and show the users of some recipients.")
     void checkFile(
             @Option(
@@ -77,24 +139,14 @@ final class DirectoryCommand {
             @Parameters(index = "1..*", paramLabel = "RECIPIENT", description = "Addresses to resolve.") @Nullable
                     List<String> addresses)
             throws IOException {
-        Path indexDirectory = Files.createTempDirectory("stageflow-users");
         try {
-            LocalDomains domains = new LocalDomains(domainNames, postmaster);
-            FileUserStore store = new FileUserStore(userFile, indexDirectory.resolve("users.index"), domains);
-            CheckResult result = new CheckResult(store.getEntryCount(), new LinkedHashMap<>());
-            try (store) {
-                for (String address : Objects.requireNonNullElse(addresses, List.<String>of())) {
-                    List<Recipient> recipients = store.findUsers(domains.listLookupKeys(address)).stream()
-                            .map(user -> new Recipient(user.getAddresses().getFirst(), user.getQuotaBytes()))
-                            .toList();
-                    result.recipients().put(address, recipients);
-                }
-            }
+            UserFileCheck result = UserFileCheck.checkFile(
+                    userFile,
+                    new LocalDomains(domainNames, postmaster),
+                    Objects.requireNonNullElse(addresses, List.of()));
             System.out.println(printsJson ? Json.MAPPER.writeValueAsString(result) : formatResult(result));
         } catch (IllegalArgumentException failure) {
             throw new UserError(String.valueOf(failure.getMessage()), failure);
-        } finally {
-            IOUtils.rm(indexDirectory);
         }
     }
 
@@ -113,8 +165,10 @@ final class DirectoryCommand {
         });
     }
 
-    private static String formatResult(CheckResult result) {
+    private static String formatResult(UserFileCheck result) {
         StringBuilder text = new StringBuilder("The file is valid and has " + result.entryCount() + " entries.");
+        text.append(" Its version is %s, and %d users have no id."
+                .formatted(result.version(), result.usersWithoutIdCount()));
         result.recipients()
                 .forEach((address, accounts) -> text.append("\n")
                         .append(address)
@@ -123,7 +177,7 @@ final class DirectoryCommand {
                                 accounts.isEmpty()
                                         ? "unknown"
                                         : accounts.stream()
-                                                .map(Recipient::mailbox)
+                                                .map(UserFileCheck.Recipient::mailbox)
                                                 .collect(Collectors.joining(", "))));
         return text.toString();
     }

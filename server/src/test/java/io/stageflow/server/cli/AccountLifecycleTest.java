@@ -48,6 +48,8 @@ class AccountLifecycleTest {
         LINES_BY_NAME.put("ann", "alias ann@example.test smith@example.test");
         putUser("smith", "first");
         loadUsers();
+        cluster.runCommand("directory attach smith@example.test ann@example.test")
+                .assertResult(0, "current");
         cluster.runCommand("mailbox delete ann@example.test --yes").assertResult(1, "belongs to smith@example.test");
         putUser("ann", "second");
         loadUsers();
@@ -85,6 +87,7 @@ class AccountLifecycleTest {
         cluster.runCommand("backup --shard 2/2 " + backup).assertResult(0, "0 errors");
         putUser("cy", "second");
         loadUsers();
+        cluster.runCommand("directory attach cy@example.test cy@example.test").assertResult(0, "current");
         cluster.runCommand("restore --mailbox cy@example.test " + backup).assertResult(0, "; 1 messages transferred");
 
         LEAVING_USERS.forEach(name -> putUser(name, "second"));
@@ -106,8 +109,41 @@ class AccountLifecycleTest {
         }
     }
 
+    @Test
+    void followsAnIdThroughARenameAndErasesOnlyItsMailbox(@TempDir Path newDirectory) throws Exception {
+        Path file = Files.writeString(
+                newDirectory.resolve("users.txt"),
+                "user postmaster@example.test *\nuser eve@example.test %s # Eve\n"
+                        .formatted(Crypt.crypt("secret", "$6$e")));
+        try (ProductionCluster idCluster = startNodes(newDirectory)) {
+            appendMessage(idCluster, "eve", "of the first Eve");
+            idCluster.runCommand("directory add-ids " + file).assertResult(0, "Added 2 ids");
+            UserFiles.awaitUserFile(idCluster, newDirectory, "postmaster@example.test");
+            String renamed = Files.readString(file).replace("eve@", "jones@");
+            PrivateFiles.writeString(
+                    file, renamed + "user eve@example.test %s id=7\n".formatted(Crypt.crypt("secret", "$6$e")));
+            UserFiles.awaitUserFile(idCluster, newDirectory, "postmaster@example.test");
+            assertThat(idCluster.runImap("eve", "EXAMINE INBOX")).contains("* 0 EXISTS");
+            appendMessage(idCluster, "eve", "of the second Eve");
+
+            PrivateFiles.writeString(file, renamed);
+            idCluster.waitUntil("cluster status", result -> result.output().contains("directory confirm"));
+            UserFiles.awaitUserFile(idCluster, newDirectory, "postmaster@example.test");
+            idCluster.waitUntil(
+                    "mailbox delete eve@example.test", result -> result.output().contains("7@id.invalid"));
+            idCluster
+                    .runCommand("mailbox delete eve@example.test --yes")
+                    .assertResult(0, "Erased 1 messages of mailbox=7@");
+            assertThat(readFolder(idCluster, "jones", "INBOX")).contains("of the first Eve");
+        }
+    }
+
     private static ProductionCluster startCluster(Path clusterDirectory) throws Exception {
         writeUsers(clusterDirectory);
+        return startNodes(clusterDirectory);
+    }
+
+    private static ProductionCluster startNodes(Path clusterDirectory) throws Exception {
         ProductionCluster started = new ProductionCluster(clusterDirectory, """
                 directory.type = file
                 directory.file = users.txt
@@ -127,15 +163,8 @@ class AccountLifecycleTest {
         String marker = "version" + ++versionCount;
         putUser(marker, "first");
         writeUsers(directory);
-        cluster.waitUntil(
-                "directory show " + marker + "@example.test",
-                result -> result.output().contains("current"));
-        while (Files.readAllLines(directory.resolve("nodes.log")).stream()
-                        .filter(line -> line.contains("Loaded userFile"))
-                        .count()
-                < 3L * versionCount) {
-            Thread.sleep(100);
-        }
+        UserFiles.awaitUserFile(cluster, directory, "postmaster@example.test");
+        cluster.runCommand("directory show " + marker + "@example.test").assertResult(0, "current");
         cluster.runImap(marker, "NOOP");
     }
 

@@ -50,6 +50,7 @@ class BackupTest {
         cluster.runImap("gone", createAppend("INBOX", "of a user who left after the backup"));
         cluster.runImap("fay", createAppend("INBOX", "of the first Fay"));
         writeUsers(directory, Map.of("ann", "a", "cy", "c", "dee", "d", "eve", "e", "fay", "f", "gone", "g"));
+        UserFiles.awaitUserFile(cluster, directory, "ann@example.test");
         cluster.waitUntil(
                 "directory show bob@example.test", result -> result.output().contains("former"));
         writeUsers(
@@ -129,15 +130,16 @@ class BackupTest {
             assertThat(restored.runImap("harold", "EXAMINE INBOX", FETCH)).contains("of hal");
             assertThat(restored.runImap("ida", "EXAMINE INBOX", FETCH)).contains("of ida");
 
-            long loadCount = countUserFileLoads(newDirectory);
             writeUsers(newDirectory, Map.of("ann", "a", "gone", "successor", "kim", "k"));
+            UserFiles.awaitUserFile(restored, newDirectory, "ann@example.test");
             restored.waitUntil(
                     "directory show gone@example.test",
                     result -> result.output().matches("(?s).*former +1 .*current +0 .*"));
-            // Each node reloads the file by itself, and commands and IMAP can use different nodes.
-            while (countUserFileLoads(newDirectory) < loadCount + 3) {
-                Thread.sleep(100);
-            }
+            restored.waitUntil(
+                    "directory status",
+                    result -> result.output().contains("directory attach kim@example.test kim@example.test"));
+            restored.runCommand("directory attach kim@example.test kim@example.test")
+                    .assertResult(0, "current");
             assertThat(restored.runImap("kim", "EXAMINE INBOX", FETCH)).contains("of kim");
         }
     }
@@ -256,11 +258,5 @@ class BackupTest {
     private static long readStatus(ProductionCluster target, String user, String item) throws IOException {
         return Long.parseLong(
                 target.runImap(user, "STATUS INBOX (" + item + ")").getLast().replaceAll("\\D", ""));
-    }
-
-    private static long countUserFileLoads(Path clusterDirectory) throws IOException {
-        return Files.readAllLines(clusterDirectory.resolve("nodes.log")).stream()
-                .filter(line -> line.contains("Loaded userFile"))
-                .count();
     }
 }
