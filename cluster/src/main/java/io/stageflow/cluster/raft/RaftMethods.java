@@ -1,6 +1,5 @@
 package io.stageflow.cluster.raft;
 
-import io.stageflow.cluster.raft.proto.FinalReportBatch;
 import io.stageflow.cluster.raft.proto.GroupMessageBatch;
 import io.stageflow.cluster.raft.proto.GroupRequest;
 import io.stageflow.cluster.raft.proto.LeaderHint;
@@ -25,8 +24,7 @@ public final class RaftMethods {
             new RpcMethod<>(54, "raft.probe", GroupRequest.parser(), ReplicaReport.parser());
     public static final RpcMethod<StateChunkRequest, StateChunk> READ_STATE =
             new RpcMethod<>(55, "raft.readState", StateChunkRequest.parser(), StateChunk.parser());
-    public static final RpcMethod<FinalReportBatch, FinalReportBatch> STORE_FINAL_REPORTS =
-            new RpcMethod<>(56, "raft.storeFinalReports", FinalReportBatch.parser(), FinalReportBatch.parser());
+    // Id 56 is reserved: builds of format 2 send it when they stop.
 
     private RaftMethods() {}
 

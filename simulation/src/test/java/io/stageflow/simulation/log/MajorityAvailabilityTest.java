@@ -3,7 +3,6 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,7 +35,6 @@ class MajorityAvailabilityTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "KB19", message = "unavailable partitions after the restart")
     void partitionsAnswerAfterARestartWhileAnotherMemberIsDown() {
         cluster.machines.getMachine(0).kill();
         cluster.simulation.advanceTime(Duration.ofSeconds(16));

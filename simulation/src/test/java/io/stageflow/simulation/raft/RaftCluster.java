@@ -10,6 +10,7 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.raft.ReplicaStatus;
+import io.stageflow.cluster.raft.group.PartnerAbsences;
 import io.stageflow.cluster.raft.replica.MicroRaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.topology.MapGroup;
@@ -61,6 +62,7 @@ final class RaftCluster {
     private final boolean hasChecksums;
     long applyCpuNanos;
     long lastOperationId;
+    private Duration demotionDelay = PartnerAbsences.DEFAULT_DEMOTION_DELAY;
     private int loadGeneration;
     private boolean isRestarting;
 
@@ -69,9 +71,13 @@ final class RaftCluster {
     }
 
     RaftCluster(long seed, int nodeCount, Consumer<SimulatedMachine<Node>> configuration, boolean hasChecksums) {
+        this(seed, SimulatedCluster.createMap(nodeCount), configuration, hasChecksums);
+    }
+
+    RaftCluster(long seed, ClusterMap map, Consumer<SimulatedMachine<Node>> configuration, boolean hasChecksums) {
         this.hasChecksums = hasChecksums;
-        initialMap = SimulatedCluster.createMap(nodeCount);
-        nodes = new SimulatedCluster<>(seed, nodeCount, this::startNode);
+        initialMap = map;
+        nodes = new SimulatedCluster<>(seed, map.nodes().size(), this::startNode);
         simulation = nodes.getSimulation();
         nodes.listMachines()
                 .forEach(machine -> machine.setHaltHandler(cause -> restartAfterStoreFailure(machine, cause)));
@@ -88,6 +94,7 @@ final class RaftCluster {
                 membership,
                 new SequenceStateMachine(() -> SimulatedProcess.consumeCpu(environment, applyCpuNanos), hasChecksums),
                 new MapStateMachine());
+        groups.setDemotionDelay(demotionDelay);
         groups.start();
         membership.startHeartbeats();
         new StoreMonitor(environment).start();
@@ -118,6 +125,19 @@ final class RaftCluster {
                 machine.start();
                 isRestarting = false;
             }
+        });
+    }
+
+    void setDemotionDelay(Duration delay) {
+        demotionDelay = delay;
+        nodes.listRunningNodes().forEach(node -> node.groups().setDemotionDelay(delay));
+    }
+
+    /** The declaration reaches the other nodes with the heartbeats of {@code nodeId}. */
+    void declareLost(int nodeId, int lostNodeId) {
+        Node node = nodes.getNode(nodeId);
+        node.environment().getEventLoop().execute(() -> {
+            var _ = node.membership().storeDeclaration(lostNodeId, List.of());
         });
     }
 

@@ -22,6 +22,7 @@ class RaftFaultTest {
     private static final int CLUSTER_SIZE = 4;
     private static final int ROUND_COUNT = 4;
     private static final int FAULTS_PER_ROUND = 8;
+    private static final int OUTAGE_COUNT = 20;
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("raft.firstSeed", 0);
@@ -38,6 +39,54 @@ class RaftFaultTest {
     @MethodSource("listSeeds")
     void keepsBothWhenOtherThreadsExecuteTheEntries(long seed) {
         runFaults(seed, 4);
+    }
+
+    /** Outages begin and end around demotions and promotions, while one node loses its disk again and again. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void keepsBothWhileVotersAreDemoted(long seed) {
+        int nodeCount = seed % 3 == 0 ? CLUSTER_SIZE : 3;
+        RaftCluster cluster = new RaftCluster(seed, nodeCount, machine -> {
+            machine.setMemoryBudgetBytes(seed % 5 == 0 ? 200_000 : 4_000_000);
+            machine.setCoreCount(seed % 4 < 2 ? 1 : 4);
+        });
+        cluster.setDemotionDelay(Duration.ofMillis(500));
+        cluster.waitUntilHealthy();
+        cluster.startLoad(Duration.ofMillis(20), 100);
+        SplittableRandom random = cluster.simulation.getRandom().split();
+        SimulatedNetwork network = cluster.nodes.getNetwork();
+        List<SimulatedMachine<RaftCluster.Node>> machines = cluster.nodes.listMachines();
+        SimulatedMachine<RaftCluster.Node> damagedMachine = machines.getFirst();
+        List<SimulatedMachine.StorageImage> images = new ArrayList<>();
+        for (int step = 0; step < OUTAGE_COUNT; step++) {
+            images.add(damagedMachine.snapshotStorage());
+            clearFaults(cluster);
+            network.setDuplicationProbability(0.1 * (seed % 2));
+            network.setReordering(0.05 * (seed % 2), Duration.ofSeconds(3));
+            cluster.simulation.advanceTime(Duration.ofMillis(random.nextBoolean() ? 0 : random.nextInt(1_000)));
+            SimulatedMachine<RaftCluster.Node> absentMachine = machines.get(random.nextInt(nodeCount));
+            switch (random.nextInt(5)) {
+                case 0 -> absentMachine.kill();
+                case 1 -> injectFault(cluster, absentMachine, random);
+                default -> network.setNodeIsolated(absentMachine.getNodeId(), true);
+            }
+            if (random.nextBoolean()) {
+                cluster.simulation.advanceTime(Duration.ofMillis(random.nextBoolean() ? 0 : random.nextInt(2_000)));
+                switch (random.nextInt(4)) {
+                    case 0 -> damagedMachine.wipeStorage();
+                    case 1 -> damagedMachine.restoreStorage(images.get(random.nextInt(images.size())));
+                    case 2 -> damagedMachine.restoreStorage(images.get(Math.max(0, images.size() - 2)));
+                    default -> machines.get(random.nextInt(nodeCount)).cutPower();
+                }
+                machines.stream()
+                        .filter(machine -> !machine.equals(absentMachine))
+                        .forEach(RaftFaultTest::startMachine);
+            }
+            cluster.simulation.advanceTime(Duration.ofMillis(random.nextInt(3_000)));
+        }
+        clearFaults(cluster);
+        cluster.verifyReplicas();
+        assertThat(cluster.listStates(0)).noneMatch(SequenceStateMachine::hasLostMajority);
     }
 
     @ParameterizedTest(name = "coreCount={0}")
@@ -116,7 +165,8 @@ class RaftFaultTest {
     private static void injectFault(
             RaftCluster cluster, SimulatedMachine<RaftCluster.Node> machine, SplittableRandom random) {
         SimulatedNetwork network = cluster.nodes.getNetwork();
-        int otherNodeId = (machine.getNodeId() + random.nextInt(1, CLUSTER_SIZE)) % CLUSTER_SIZE;
+        int nodeCount = cluster.nodes.listMachines().size();
+        int otherNodeId = (machine.getNodeId() + random.nextInt(1, nodeCount)) % nodeCount;
         startMachine(machine);
         switch (random.nextInt(16)) {
             case 0 -> machine.kill();

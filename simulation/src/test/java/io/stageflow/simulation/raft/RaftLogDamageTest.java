@@ -22,6 +22,8 @@ class RaftLogDamageTest {
     private final long finalSizeBytes;
 
     RaftLogDamageTest() throws IOException {
+        // A demotion would flush the store, which then holds the operations without the log.
+        cluster.setDemotionDelay(Duration.ofHours(1));
         cluster.waitUntilHealthy();
         oldImage = cluster.nodes.getMachine(1).snapshotStorage();
         cluster.nodes.getNetwork().setNodeIsolated(2, true);

@@ -108,7 +108,7 @@ public final class GroupMember {
         if (!node.isLeader() || !isRunning) {
             leadership = null;
         } else if (leadership == null || !leadership.isCurrent()) {
-            leadership = new Leadership(context, groupId, log, node);
+            leadership = new Leadership(context, groupId, log, state, node);
         }
         return leadership;
     }

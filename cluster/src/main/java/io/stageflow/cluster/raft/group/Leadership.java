@@ -4,13 +4,12 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.raft.group.FollowerProgress.Contact;
 import io.stageflow.cluster.raft.proto.AppendEntries;
 import io.stageflow.cluster.raft.proto.AppendResult;
-import io.stageflow.cluster.raft.proto.GroupMembers;
 import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.LeaderTime;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.wal.GroupLog;
-import java.util.Comparator;
+import io.stageflow.cluster.raft.wal.GroupState;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -29,18 +28,20 @@ public final class Leadership {
     private final MicroRaftNode node;
     private final MicroRaftNode.LeaderTerm term;
     private final FollowerProgress followers;
+    private final MemberController members;
     private final LeadershipTransfer transfer;
     private final OperationDeadlines deadlines;
     private IntPredicate isDivergent = _ -> false;
     private long uncommittedBytes;
 
-    Leadership(RaftContext context, int groupId, GroupLog log, MicroRaftNode node) {
+    Leadership(RaftContext context, int groupId, GroupLog log, GroupState state, MicroRaftNode node) {
         this.context = context;
         this.groupId = groupId;
         this.log = log;
         this.node = node;
         this.term = node.getLeaderTerm();
         this.followers = new FollowerProgress(context, node);
+        this.members = new MemberController(context, groupId, log, state, node, this::isCaughtUp);
         this.transfer = new LeadershipTransfer(context.environment.getEventLoop());
         // The clock of a suspended machine stops, so the deadlines of an earlier term are invalid.
         this.deadlines = new OperationDeadlines(
@@ -73,6 +74,7 @@ public final class Leadership {
 
     private boolean reserveCapacity(int operationSizeBytes) {
         if (transfer.isActive()
+                || members.isPromotionWaiting()
                 || uncommittedBytes > context.getGroupBudgetBytes()
                 || log.getLastIndex() - getCommitIndex() >= GroupLog.MAX_BATCH_ENTRY_COUNT) {
             return false;
@@ -93,8 +95,9 @@ public final class Leadership {
         long index = log.getLastIndex();
         log.runWhenDurable(() -> {
             if (isCurrent()) {
+                members.recordDurableIndex(index);
                 term.acknowledgeDurableIndex(index);
-                continueTransfer();
+                continueAfterCommit();
             }
         });
     }
@@ -201,6 +204,7 @@ public final class Leadership {
         if (message.getTerm() > log.getCurrentTerm()) {
             node.becomeFollower(message.getTerm());
         } else if (term.hasFollower(followerId) && message.getTerm() == log.getCurrentTerm()) {
+            members.recordResponse(followerId, message);
             if (message.hasAppendResult()) {
                 handleResult(followerId, message);
                 sendQueryChecks();
@@ -249,7 +253,7 @@ public final class Leadership {
             if (term.getMatchIndex(followerId) < log.getLastIndex()) {
                 term.sendEntries(followerId);
             }
-            continueTransfer();
+            continueAfterCommit();
         }
     }
 
@@ -260,9 +264,10 @@ public final class Leadership {
 
     void onTick() {
         followers.onTick();
+        members.onTick();
         if (transfer.isActive()) {
             transfer.onTick();
-        } else if (isSettled()) {
+        } else {
             changeMembers();
         }
     }
@@ -303,26 +308,16 @@ public final class Leadership {
     }
 
     private void changeMembers() {
-        List<Integer> copyset = context.getCopysetNodeIds(groupId);
-        GroupMembers members = MicroRaftCodec.encodeMembers(
-                node.api.getEffectiveMembers().getMembers(),
-                node.api.getEffectiveMembers().getVotingMembers());
-        if (members.getLearnerIdsCount() == 0
-                && members.getVoterIdsCount() == copyset.size()
-                && members.getVoterIdsList().containsAll(copyset)) {
-            return;
-        }
-        GroupMembers next = MemberChanges.planNextMembers(
-                members,
-                copyset,
-                context.nodeId,
-                this::isCaughtUp,
-                Comparator.comparingInt(id -> followers.getContact(id).silentTicks));
-        if (!next.equals(members)) {
+        if (isSettled() && members.changeMembers()) {
             followers.retainContacts(listFollowerIds());
-            // A change that fails is derived again from the members at a later tick.
-            var _ = node.api.replicate(MicroRaftCodec.decodeOperation(
-                    RaftEntry.newBuilder().setMembers(next).build()));
+        }
+    }
+
+    /** Resumes what waits for the whole log to commit. */
+    private void continueAfterCommit() {
+        continueTransfer();
+        if (members.isPromotionWaiting() && !transfer.isActive()) {
+            changeMembers();
         }
     }
 

@@ -60,29 +60,42 @@ final class MicroRaftCodec {
         }
     }
 
+    /**
+     * Carries a membership entry through MicroRaft, which reads the endpoint and mode only to terminate a member that
+     * applies its own removal. A member that was added again would terminate on that old entry, so no change is
+     * presented as a removal.
+     */
+    private record MembersContent(RaftEntry entry, RaftGroupMembersView view) implements UpdateRaftGroupMembersOp {
+        @Override
+        public Collection<RaftEndpoint> getMembers() {
+            return view.getMembers();
+        }
+
+        @Override
+        public Collection<RaftEndpoint> getVotingMembers() {
+            return view.getVotingMembers();
+        }
+
+        @Override
+        public RaftEndpoint getEndpoint() {
+            return getMembers().iterator().next();
+        }
+
+        @Override
+        public MembershipChangeMode getMode() {
+            return MembershipChangeMode.ADD_LEARNER;
+        }
+    }
+
     private MicroRaftCodec() {}
 
     static int getNodeId(RaftEndpoint endpoint) {
         return ((Endpoint) endpoint).nodeId();
     }
 
-    static GroupMembers encodeMembers(Collection<RaftEndpoint> members, Collection<RaftEndpoint> voters) {
-        GroupMembers.Builder result = GroupMembers.newBuilder();
-        for (RaftEndpoint member : members) {
-            if (voters.contains(member)) {
-                result.addVoterIds(getNodeId(member));
-            } else {
-                result.addLearnerIds(getNodeId(member));
-            }
-        }
-        return result.build();
-    }
-
     static RaftEntry encodeEntry(LogEntry entry) {
-        RaftEntry content = entry.getOperation() instanceof UpdateRaftGroupMembersOp change
-                ? RaftEntry.newBuilder()
-                        .setMembers(encodeMembers(change.getMembers(), change.getVotingMembers()))
-                        .build()
+        RaftEntry content = entry.getOperation() instanceof MembersContent change
+                ? change.entry()
                 : ((EntryContent) entry.getOperation()).takeEntry();
         return content.getIndex() != 0
                 ? content
@@ -93,18 +106,9 @@ final class MicroRaftCodec {
     }
 
     static Object decodeOperation(RaftEntry entry) {
-        if (!entry.hasMembers()) {
-            return new EntryContent(entry);
-        }
-        RaftGroupMembersView view = decodeMembers(entry.getMembers(), 0);
-        // MicroRaft reads the endpoint and mode only to terminate a member that applies its own removal. A member that
-        // was added again would terminate on that old entry, so no change is presented as a removal.
-        return FACTORY.createUpdateRaftGroupMembersOpBuilder()
-                .setMembers(view.getMembers())
-                .setVotingMembers(view.getVotingMembers())
-                .setEndpoint(view.getMembers().iterator().next())
-                .setMode(MembershipChangeMode.ADD_LEARNER)
-                .build();
+        return entry.hasMembers()
+                ? new MembersContent(entry, decodeMembers(entry.getMembers(), 0))
+                : new EntryContent(entry);
     }
 
     /**

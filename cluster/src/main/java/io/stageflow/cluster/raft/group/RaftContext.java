@@ -41,6 +41,7 @@ public final class RaftContext {
     public final LeaderPlacement leaderPlacement;
     public final HighWaterMarks highWaterMarks;
     public final PeerHealth health;
+    public final PartnerAbsences partnerAbsences;
     /** One thread for catch-up reads, state transfers and flushes of the store, in submission order. */
     public final TaskExecutor background;
 
@@ -61,6 +62,7 @@ public final class RaftContext {
         this.rpc = rpc;
         this.membership = membership;
         this.health = membership.getPeerHealth();
+        this.partnerAbsences = new PartnerAbsences(nodeId, membership, environment.getEventLoop());
         this.leaderPlacement = new LeaderPlacement(membership);
         this.background = environment.createBlockingExecutor("raft-background", 1);
         this.highWaterMarks = new HighWaterMarks(environment, background);

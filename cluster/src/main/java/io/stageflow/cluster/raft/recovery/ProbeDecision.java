@@ -24,7 +24,8 @@ public sealed interface ProbeDecision {
      * @param bestAppliedPosition the last position that is known to be committed
      * @param lossSuspicion whether an entry may have been committed by members that can no longer report it
      * @param initialMembers for a replica that has none stored; any membership entry that it applies replaces them
-     * @param isChosenSurvivor no voter can win an election again, and this replica has the best remaining log
+     * @param survivingVoterIds the voters that replace the group's, if none of those can win an election again and this
+     *     replica has the best remaining log. Otherwise empty
      * @param isInitialMemberMissing the group has no entry yet, and another initial member has not stored the members.
      *     If the group started without it, that node would later look like one that has lost its disk
      */
@@ -35,7 +36,11 @@ public sealed interface ProbeDecision {
             LossSuspicion lossSuspicion,
             GroupMembers initialMembers,
             List<ByteString> memberCodes,
-            boolean isChosenSurvivor,
+            List<Integer> survivingVoterIds,
             boolean isInitialMemberMissing)
-            implements ProbeDecision {}
+            implements ProbeDecision {
+        public boolean isChosenSurvivor() {
+            return !survivingVoterIds.isEmpty();
+        }
+    }
 }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.raft.group.RaftContext;
-import io.stageflow.cluster.raft.proto.FinalReport;
+import io.stageflow.cluster.raft.proto.AppliedState;
 import io.stageflow.cluster.raft.proto.GroupMembers;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.LossSuspicion;
@@ -27,14 +27,14 @@ import java.util.stream.Stream;
  * log.
  *
  * @param reports by node id, including that of {@code localNodeId}
- * @param omittableIds the silent nodes, if this is the first probe of the process
+ * @param silentIds the nodes that are suspected, or have failed to answer
  */
 record ProbeReports(
         ClusterMap map,
         int groupId,
         int localNodeId,
         SortedMap<Integer, ReplicaReport> reports,
-        Set<Integer> omittableIds) {
+        Set<Integer> silentIds) {
     private static final long INITIAL_MAP_EPOCH = 1;
     private static final Comparator<ReplicaReport> RECENCY_ORDER = Comparator.comparing(
                     ReplicaReport::getLast, GroupLog.RECENCY_ORDER)
@@ -51,14 +51,15 @@ record ProbeReports(
         if (isRemoved()) {
             return new ProbeDecision.DeleteReplica();
         }
+        boolean isChosenSurvivor = isChosenSurvivor();
         return new ProbeDecision.Resume(
                 getHighestTerm(),
                 getBestPosition(),
                 getBestAppliedPosition(),
-                getLossSuspicion(),
+                isChosenSurvivor && !hasLostOneOfTwoVoters() ? LossSuspicion.EVIDENT_LOSS : getLossSuspicion(),
                 getInitialMembers(),
                 listMemberCodes(),
-                isChosenSurvivor(),
+                isChosenSurvivor ? listSurvivingVoterIds() : List.of(),
                 isInitialMemberMissing());
     }
 
@@ -68,7 +69,12 @@ record ProbeReports(
     }
 
     LogPosition findHighestCommittedMark() {
-        return findHighestMark(ProbeReports::getCommittedMark);
+        return findHighestPosition(ProbeReports::getCommittedMark);
+    }
+
+    /** Whether a report has a demotion in its log, so that a newer one may show it applied. */
+    boolean hasTwoVoterReport() {
+        return reports.values().stream().anyMatch(report -> report.getVoterIdsCount() == 2);
     }
 
     List<Integer> listAwaitedNodeIds() {
@@ -85,8 +91,39 @@ record ProbeReports(
             // The group may still be on the nodes of an earlier map, and must not be created twice.
             nodeIds.addAll(map.nodes().keySet());
         }
-        List<Integer> awaitedIds = nodeIds.stream().filter(isAwaited).toList();
-        return awaitedIds.size() == 1 && canOmitReport(awaitedIds.getFirst()) ? List.of() : awaitedIds;
+        if (isDemotionInEffect()) {
+            // A demoted member that answers still protects against a rollback of both voters.
+            nodeIds.removeAll(silentIds);
+        }
+        return nodeIds.stream().filter(isAwaited).toList();
+    }
+
+    /**
+     * Whether both voters of a committed demotion have reported, and neither has a marker. Every commit and election
+     * since then has needed both, and at most one has lost data, so their reports hold every promise. A demotion that
+     * no member has applied may be that of a deposed leader.
+     */
+    private boolean isDemotionInEffect() {
+        AppliedState applied = getBestAppliedState();
+        List<Integer> voterIds = applied.getMembers().getVoterIdsList();
+        return applied.getMembers().getIsDemotion()
+                && reports.keySet().containsAll(voterIds)
+                && reports.values().stream()
+                        .allMatch(report -> report.getPendingMembersIndex() <= applied.getMembersIndex())
+                && (voterIds.stream().anyMatch(id -> getReport(id).getIsLogComplete())
+                        || voterIds.stream().noneMatch(this::mayHaveDeletedReplica));
+    }
+
+    /** Such a node can lack a marker without any loss, while the other voter's disk is rolled back. */
+    private boolean mayHaveDeletedReplica(int nodeId) {
+        return !getCopyset().nodeIds().contains(nodeId) || getCopyset().isMoveTarget(nodeId);
+    }
+
+    private AppliedState getBestAppliedState() {
+        return reports.values().stream()
+                .map(ReplicaReport::getApplied)
+                .max(Comparator.comparingLong(AppliedState::getIndex))
+                .orElse(AppliedState.getDefaultInstance());
     }
 
     /**
@@ -95,24 +132,6 @@ record ProbeReports(
      */
     private boolean isConfinedToCopyset() {
         return map.partitioning().pendingIds().contains(groupId) && getCopyset().isSettled(map);
-    }
-
-    /** Whether this replica has provably forgotten no promise, so that the silent member has none to report. */
-    private boolean canOmitReport(int silentId) {
-        return omittableIds.contains(silentId)
-                && reports.values().stream().anyMatch(this::confirmsOwnLog)
-                && getLossSuspicion() == LossSuspicion.NO_LOSS;
-    }
-
-    /** Whether the log is as the previous process left it. In another epoch, the witness may have missed a process. */
-    private boolean confirmsOwnLog(ReplicaReport witnessReport) {
-        FinalReport predecessor = witnessReport.getPredecessor();
-        ReplicaReport ownReport = getReport(localNodeId);
-        return witnessReport.hasPredecessor()
-                && predecessor.getMapEpoch() == witnessReport.getMapEpoch()
-                && predecessor.getMapEpoch() == ownReport.getMapEpoch()
-                && predecessor.getTerm() == ownReport.getTerm()
-                && predecessor.getLast().equals(ownReport.getLast());
     }
 
     private List<ByteString> listMemberCodes() {
@@ -143,12 +162,24 @@ record ProbeReports(
     }
 
     private LogPosition getBestVoterPosition() {
-        return Collections.max(listVoterReports(), RECENCY_ORDER).getLast();
+        return findHighestPosition(ReplicaReport::getLast);
     }
 
     private List<ReplicaReport> listVoterReports() {
         List<Integer> voterIds = findBestNodeId().isEmpty() ? List.copyOf(reports.keySet()) : listPossibleVoterIds();
-        return voterIds.stream().map(this::getReport).toList();
+        return voterIds.stream()
+                .filter(id -> !isDemotedByOwnLog(id))
+                .map(this::getReport)
+                .toList();
+    }
+
+    /**
+     * Such a member cannot campaign, even if its demotion never commits. It need not: a leader appends a demotion only
+     * while both remaining voters have every committed entry.
+     */
+    private boolean isDemotedByOwnLog(int nodeId) {
+        List<Integer> voterIds = getReport(nodeId).getVoterIdsList();
+        return voterIds.size() == 2 && !voterIds.contains(nodeId);
     }
 
     /** Whether the entry at a voter's mark is now in no log, and two voters may have acknowledged and lost it. */
@@ -157,11 +188,14 @@ record ProbeReports(
                 .filter(report -> !report.getIsLogComplete())
                 .count();
         return incompleteLogCount > 1
-                && GroupLog.RECENCY_ORDER.compare(findHighestMark(selectMark), getBestPosition()) > 0;
+                && GroupLog.RECENCY_ORDER.compare(findHighestPosition(selectMark), getBestPosition()) > 0;
     }
 
-    private LogPosition findHighestMark(Function<ReplicaReport, LogPosition> selectMark) {
-        return Collections.max(listVoterReports().stream().map(selectMark).toList(), GroupLog.RECENCY_ORDER);
+    private LogPosition findHighestPosition(Function<ReplicaReport, LogPosition> selectMark) {
+        return listVoterReports().stream()
+                .map(selectMark)
+                .max(GroupLog.RECENCY_ORDER)
+                .orElse(LogPosition.getDefaultInstance());
     }
 
     private static LogPosition getCommittedMark(ReplicaReport report) {
@@ -172,7 +206,7 @@ record ProbeReports(
         GroupMembers members = getBestReport().getApplied().getMembers();
         // A replica that has lost its state must not start as the only voter.
         return members.getVoterIdsList().stream().anyMatch(voterId -> voterId != localNodeId)
-                ? members
+                ? members.toBuilder().clearIsDemotion().build()
                 : GroupMembers.newBuilder()
                         .addAllVoterIds(getCopyset().nodeIds())
                         .build();
@@ -183,9 +217,45 @@ record ProbeReports(
                 && !listPossibleVoterIds().contains(localNodeId);
     }
 
+    /**
+     * Whether the best log has two voters, and one of them is the only lost member. Every majority that committed an
+     * entry then has a member that has reported.
+     */
+    private boolean hasLostOneOfTwoVoters() {
+        List<Integer> voterIds = getBestReport().getVoterIdsList();
+        List<Integer> lostIds = Stream.of(
+                        listPossibleVoterIds(),
+                        getCopyset().nodeIds(),
+                        getCopyset().listMoveSources())
+                .flatMap(List::stream)
+                .filter(map::isLost)
+                .distinct()
+                .toList();
+        return voterIds.size() == 2 && lostIds.size() == 1 && voterIds.containsAll(lostIds);
+    }
+
+    /** After a single loss, the demoted member votes again at once, so that no entry commits on one disk. */
+    private List<Integer> listSurvivingVoterIds() {
+        return Stream.concat(
+                        Stream.of(localNodeId),
+                        getCopyset().nodeIds().stream().filter(id -> hasLostOneOfTwoVoters() && !map.isLost(id)))
+                .distinct()
+                .toList();
+    }
+
     private boolean isChosenSurvivor() {
+        if (hasLostOneOfTwoVoters()) {
+            // Two members run this rule and must agree, although the voter may append and both may apply entries.
+            return localNodeId
+                    == Collections.max(
+                            reports.keySet(),
+                            Comparator.<Integer, LogPosition>comparing(
+                                            id -> getReport(id).getLast(), GroupLog.RECENCY_ORDER)
+                                    .thenComparing(getBestReport().getVoterIdsList()::contains)
+                                    .thenComparing(Comparator.reverseOrder()));
+        }
         return (RaftContext.isMajorityGone(map, getBestReport().getVoterIdsList())
-                        || (!listPossibleVoterIds().contains(localNodeId)
+                        || ((!listPossibleVoterIds().contains(localNodeId) || isDemotedByOwnLog(localNodeId))
                                 && !getBestPosition().equals(getBestVoterPosition())))
                 && findBestNodeId().equals(Optional.of(localNodeId));
     }
@@ -199,7 +269,10 @@ record ProbeReports(
                         report -> !report.getApplied().hasMembers() || report.getHasRecoveredMembers())) {
             return LossSuspicion.EVIDENT_LOSS;
         }
-        return listPossibleVoterIds().stream().anyMatch(map::isLost) || hasSignOfLoss()
+        boolean hasCompleteSurvivor = hasLostOneOfTwoVoters()
+                && getBestReport().getVoterIdsList().stream()
+                        .anyMatch(id -> getReport(id).getIsLogComplete());
+        return (listPossibleVoterIds().stream().anyMatch(map::isLost) && !hasCompleteSurvivor) || hasSignOfLoss()
                 ? LossSuspicion.POSSIBLE_LOSS
                 : LossSuspicion.NO_LOSS;
     }
@@ -249,6 +322,9 @@ record ProbeReports(
     }
 
     private List<Integer> listPossibleVoterIds() {
+        if (isDemotionInEffect()) {
+            return getBestAppliedState().getMembers().getVoterIdsList();
+        }
         ReplicaReport best = getBestReport();
         return Stream.concat(best.getVoterIdsList().stream(), best.getApplied().getMembers().getVoterIdsList().stream())
                 .distinct()

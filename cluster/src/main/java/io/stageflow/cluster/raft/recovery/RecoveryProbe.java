@@ -9,12 +9,12 @@ import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.ReplicaReport;
 import io.stageflow.cluster.rpc.Packet;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * Asks the other members of a group for their term and log (I11). Whatever this replica promised before its start, a
@@ -34,6 +34,9 @@ public final class RecoveryProbe {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final int RETRY_INTERVAL_TICKS = 3;
 
+    /** A multiple of the retry interval. Each answer costs its sender a flush of the store. */
+    private static final int REFRESH_INTERVAL_TICKS = 21;
+
     /** The progress of a probe. */
     public sealed interface State {}
 
@@ -50,21 +53,21 @@ public final class RecoveryProbe {
 
     private final RaftContext context;
     private final int groupId;
+    private final Set<Integer> silentIds = new HashSet<>();
     private NavigableMap<Integer, ReplicaReport> reports = new TreeMap<>();
+
+    /**
+     * The lost one of two voters. It may still run and promote the third member, so that member's report counts only if
+     * it already ignores that node.
+     */
+    private List<Integer> lostVoterIds = List.of();
+
     private State state = new Collecting();
     private int tickCount;
-    private boolean isFirstProbe;
 
     public RecoveryProbe(RaftContext context, int groupId) {
         this.context = context;
         this.groupId = groupId;
-    }
-
-    /** Creates the probe of a replica that has not taken part in its group since it was opened. */
-    public static RecoveryProbe createFirstProbe(RaftContext context, int groupId) {
-        RecoveryProbe probe = new RecoveryProbe(context, groupId);
-        probe.isFirstProbe = true;
-        return probe;
     }
 
     /** Repeats the unanswered requests, and evaluates the reports again. Called once per tick. */
@@ -72,9 +75,10 @@ public final class RecoveryProbe {
         updateReports(ownReport);
         ProbeReports evidence = getEvidence();
         ProbeDecision decision = evidence.decide();
-        if (tickCount++ % RETRY_INTERVAL_TICKS == 0) {
+        if (tickCount % RETRY_INTERVAL_TICKS == 0) {
             requestReports(evidence);
         }
+        tickCount++;
         if (decision instanceof ProbeDecision.AwaitReports || decision instanceof ProbeDecision.AwaitMap) {
             return state;
         }
@@ -93,16 +97,20 @@ public final class RecoveryProbe {
     }
 
     private ProbeReports getEvidence() {
-        Set<Integer> omittableIds = context.getCopysetNodeIds(groupId).stream()
-                .filter(nodeId -> isFirstProbe && context.membership.isSuspected(nodeId))
-                .collect(Collectors.toSet());
-        return new ProbeReports(context.membership.getMap(), groupId, context.nodeId, reports, omittableIds);
+        return new ProbeReports(context.membership.getMap(), groupId, context.nodeId, reports, silentIds);
     }
 
     private void updateReports(ReplicaReport ownReport) {
         // A lost node may have been the only one that knew the map epoch in its report.
         ClusterMap map = context.membership.getMap();
         reports.keySet().removeIf(nodeId -> map.nodes().containsKey(nodeId) && map.isLost(nodeId));
+        List<Integer> previousLostIds = lostVoterIds;
+        lostVoterIds = ownReport.getVoterIdsCount() == 2
+                ? ownReport.getVoterIdsList().stream().filter(map::isLost).toList()
+                : List.of();
+        if (!previousLostIds.containsAll(lostVoterIds)) {
+            discardReports();
+        }
         ReplicaReport previous = reports.getOrDefault(context.nodeId, ownReport);
         if (!previous.getLast().equals(ownReport.getLast())
                 || !previous.getApplied().equals(ownReport.getApplied())) {
@@ -111,6 +119,9 @@ public final class RecoveryProbe {
             discardReports();
         }
         reports.put(context.nodeId, ownReport);
+        context.getCopysetNodeIds(groupId).stream()
+                .filter(context.membership::isSuspected)
+                .forEach(silentIds::add);
         if (!getEvidence().hasMembers()) {
             // Members that create a group must agree on its copyset.
             reports.values().removeIf(report -> report.getMapEpoch() < map.epoch());
@@ -132,7 +143,10 @@ public final class RecoveryProbe {
             }
         });
         List<Integer> copyset = context.getCopysetNodeIds(groupId);
-        if (!copyset.containsAll(awaitedNodeIds)) {
+        if (!copyset.containsAll(awaitedNodeIds)
+                || (!awaitedNodeIds.isEmpty()
+                        && evidence.hasTwoVoterReport()
+                        && tickCount % REFRESH_INTERVAL_TICKS == 0)) {
             // A newer report may show that the awaited node no longer votes.
             copyset.stream()
                     .filter(nodeId -> nodeId != context.nodeId && reports.containsKey(nodeId))
@@ -144,12 +158,12 @@ public final class RecoveryProbe {
         Map<Integer, ReplicaReport> reportsAtRequest = reports;
         GroupRequest request = GroupRequest.newBuilder()
                 .setGroupId(groupId)
-                .setIncarnation(context.membership.getIncarnation())
+                .addAllLostVoterIds(lostVoterIds)
                 .build();
         Futures.handleResult(
                 context.environment,
                 context.rpc.call(nodeId, RaftMethods.PROBE, Packet.of(request), TIMEOUT),
                 response -> reportsAtRequest.put(nodeId, response.message()),
-                _ -> {});
+                _ -> silentIds.add(nodeId));
     }
 }

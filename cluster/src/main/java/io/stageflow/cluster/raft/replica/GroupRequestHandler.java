@@ -4,7 +4,6 @@ import io.stageflow.cluster.raft.RaftMethods;
 import io.stageflow.cluster.raft.group.GroupMember;
 import io.stageflow.cluster.raft.group.Leadership;
 import io.stageflow.cluster.raft.group.RaftContext;
-import io.stageflow.cluster.raft.proto.FinalReport;
 import io.stageflow.cluster.raft.proto.GroupRequest;
 import io.stageflow.cluster.raft.proto.LeaderHint;
 import io.stageflow.cluster.raft.proto.LeaderTime;
@@ -20,7 +19,6 @@ import io.stageflow.core.graph.UnavailableException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,19 +32,13 @@ final class GroupRequestHandler {
     private final WriteAheadLog wal;
     private final Map<Integer, Replica> replicas;
     private final StateSender stateSender;
-    private final FinalReports finalReports;
 
     GroupRequestHandler(
-            RaftContext context,
-            WriteAheadLog wal,
-            Map<Integer, Replica> replicas,
-            StateSender stateSender,
-            FinalReports finalReports) {
+            RaftContext context, WriteAheadLog wal, Map<Integer, Replica> replicas, StateSender stateSender) {
         this.context = context;
         this.wal = wal;
         this.replicas = replicas;
         this.stateSender = stateSender;
-        this.finalReports = finalReports;
     }
 
     void registerHandlers() {
@@ -63,11 +55,7 @@ final class GroupRequestHandler {
                 RaftMethods.FIND_LEADER,
                 (_, request) -> CompletableFuture.completedFuture(
                         createResponse(request.message().getGroupId(), null)));
-        rpc.registerHandler(RaftMethods.PROBE, (senderId, request) -> answerProbe(senderId, request.message()));
-        rpc.registerHandler(
-                RaftMethods.STORE_FINAL_REPORTS,
-                (senderId, request) -> CompletableFuture.completedFuture(
-                        Packet.of(finalReports.storeBatch(senderId, request.message()))));
+        rpc.registerHandler(RaftMethods.PROBE, (_, request) -> answerProbe(request.message()));
         rpc.registerHandler(RaftMethods.READ_STATE, (senderId, request) -> readState(senderId, request.message()));
     }
 
@@ -111,9 +99,12 @@ final class GroupRequestHandler {
     }
 
     /** Reports only what is durable, so that no member waits for an entry that a crash can still take back. */
-    private CompletableFuture<Packet<ReplicaReport>> answerProbe(int senderId, GroupRequest probe) {
+    private CompletableFuture<Packet<ReplicaReport>> answerProbe(GroupRequest probe) {
         int groupId = probe.getGroupId();
-        Optional<FinalReport> predecessor = finalReports.recordProbe(senderId, probe);
+        if (!probe.getLostVoterIdsList().stream().allMatch(context::isGone)) {
+            throw new UnavailableException(
+                    "this node does not know that nodeIds=" + probe.getLostVoterIdsList() + " are lost");
+        }
         CompletableFuture<Packet<ReplicaReport>> response = new CompletableFuture<>();
         Replica replica = replicas.get(groupId);
         if (replica != null) {
@@ -122,9 +113,8 @@ final class GroupRequestHandler {
             }
             // The sender may have lost its copy, so this one must not depend on log records that were never read back.
             context.requestStoreFlush();
-            ReplicaReport.Builder report = replica.createReport().toBuilder();
-            predecessor.ifPresent(report::setPredecessor);
-            replica.log.runWhenDurable(() -> response.complete(Packet.of(report.build())));
+            ReplicaReport report = replica.createReport();
+            replica.log.runWhenDurable(() -> response.complete(Packet.of(report)));
         } else {
             response.complete(Packet.of(ReplicaReport.newBuilder()
                     .setMapEpoch(context.membership.getMap().epoch())

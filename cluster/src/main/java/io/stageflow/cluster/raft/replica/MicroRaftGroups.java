@@ -53,7 +53,6 @@ public final class MicroRaftGroups implements RaftGroups {
     private final StateSender stateSender;
     private final LeadershipBalancer balancer;
     private final MembersFlusher membersFlusher;
-    private final FinalReports finalReports;
     private final FollowerBudget followerBudget;
     private final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
     private List<Integer> partnerIds = List.of();
@@ -75,7 +74,6 @@ public final class MicroRaftGroups implements RaftGroups {
         this.balancer = new LeadershipBalancer(context);
         this.followerBudget = context.followerBudget;
         this.membersFlusher = new MembersFlusher(context);
-        this.finalReports = new FinalReports(context, replicas);
         Metrics metrics = environment.getMetrics();
         for (ReplicaStatus.Phase phase : ReplicaStatus.Phase.values()) {
             metrics.registerGauge(
@@ -87,6 +85,8 @@ public final class MicroRaftGroups implements RaftGroups {
                     "phase",
                     phase.name().toLowerCase(Locale.ROOT));
         }
+        metrics.registerGauge("raft_two_voter_replicas", "Replicas whose group needs both of two voters", () ->
+                (double) listTwoVoterStatuses().size());
         metrics.registerGauge(
                 "raft_log_memory_bytes",
                 "Cached entries and log positions of all replicas",
@@ -110,7 +110,8 @@ public final class MicroRaftGroups implements RaftGroups {
         }
         Rpc rpc = context.rpc;
         rpc.registerListener(RaftMethods.MESSAGES, (senderId, request) -> handleMessages(senderId, request.message()));
-        new GroupRequestHandler(context, wal, replicas, stateSender, finalReports).registerHandlers();
+        new GroupRequestHandler(context, wal, replicas, stateSender).registerHandlers();
+        rpc.addDisconnectListener(context.partnerAbsences::recordDisconnect);
         rpc.addDisconnectListener(nodeId -> replicas.values().forEach(replica -> replica.onDisconnect(nodeId)));
         context.membership.registerHeartbeatExtension(Membership.HeartbeatTopic.RAFT, new Heartbeats());
         context.membership.addMapListener(this::updateMap);
@@ -118,9 +119,14 @@ public final class MicroRaftGroups implements RaftGroups {
         context.environment.getEventLoop().scheduleRepeatedly(RaftContext.TICK_INTERVAL, this::onTick);
     }
 
-    /** Called before the process exits, so that its successor need not await a member that is down. Never fails. */
+    /** A stop needs no preparation, because the remaining voters demote an absent one. */
     public CompletableFuture<Void> prepareStop() {
-        return finalReports.sendReports();
+        return CompletableFuture.allOf();
+    }
+
+    /** Sets how long a follower that may still run is silent before it loses its vote. */
+    public void setDemotionDelay(Duration demotionDelay) {
+        context.partnerAbsences.setDemotionDelay(demotionDelay);
     }
 
     @Override
@@ -207,6 +213,22 @@ public final class MicroRaftGroups implements RaftGroups {
     /** Returns the condition of each local replica, in ascending order of group id. */
     public List<ReplicaStatus> listReplicaStatuses() {
         return getMappedReplicas().values().stream().map(Replica::getStatus).toList();
+    }
+
+    /** Returns the members that have no vote in a local group which needs both of its two voters. */
+    public List<Integer> listDemotedNodeIds() {
+        return listTwoVoterStatuses().stream()
+                .flatMap(status -> context.getCopysetNodeIds(status.groupId()).stream()
+                        .filter(nodeId -> !status.voterIds().contains(nodeId)))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private List<ReplicaStatus> listTwoVoterStatuses() {
+        return listReplicaStatuses().stream()
+                .filter(status -> status.voterIds().size() == 2)
+                .toList();
     }
 
     /**
@@ -349,6 +371,7 @@ public final class MicroRaftGroups implements RaftGroups {
                     batch.addMessages(heartbeat);
                 }
             }
+            partnerIds.stream().filter(context.membership::isSuspected).forEach(batch::addSuspectedNodeIds);
             return batch.setLimits(followerBudget.getLimits()).build().toByteString();
         }
 
@@ -356,6 +379,7 @@ public final class MicroRaftGroups implements RaftGroups {
         public void onPayload(int partnerNodeId, ByteString payload) throws InvalidProtocolBufferException {
             GroupMessageBatch batch = GroupMessageBatch.parseFrom(payload);
             context.setFollowerLimits(partnerNodeId, batch.getLimits());
+            context.partnerAbsences.recordHeartbeat(partnerNodeId, batch.getSuspectedNodeIdsList());
             handleMessages(partnerNodeId, batch);
         }
     }

@@ -9,7 +9,6 @@ import io.stageflow.cluster.raft.group.RaftContext;
 import io.stageflow.cluster.raft.group.VoteRestriction;
 import io.stageflow.cluster.raft.proto.AppendEntries;
 import io.stageflow.cluster.raft.proto.AppliedState;
-import io.stageflow.cluster.raft.proto.FinalReport;
 import io.stageflow.cluster.raft.proto.GroupMembers;
 import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.LogPosition;
@@ -29,7 +28,6 @@ import io.stageflow.cluster.raft.wal.WriteAheadLog;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,7 +56,6 @@ final class Replica {
     private @Nullable String incompatibility;
     private boolean isRestarting;
     private boolean isRemoved;
-    private boolean isStopped;
     private boolean areMembersUnflushed;
     private boolean hasRecoveredMembers;
     /** A transfer leaves a partial copy or the old state behind, also in an earlier process. */
@@ -73,7 +70,7 @@ final class Replica {
         this.state = new GroupState(groupId, context.environment.getKeyValueStore(), stateMachine);
         this.log = new GroupLog(groupId, wal, state);
         this.checksums = new ChecksumComparison(groupId, state);
-        this.probe = RecoveryProbe.createFirstProbe(context, groupId);
+        this.probe = new RecoveryProbe(context, groupId);
     }
 
     @Nullable
@@ -211,6 +208,7 @@ final class Replica {
                 .setApplied(areMembersUnflushed ? AppliedState.getDefaultInstance() : state.getApplied())
                 .setCode(state.describeCode())
                 .addAllVoterIds(listLatestVoterIds())
+                .setPendingMembersIndex(findPendingMembersIndex())
                 .setHighWaterMark(context.highWaterMarks.getMark(groupId))
                 .setCommittedMark(context.highWaterMarks.getCommittedMark(groupId))
                 .setHasRecoveredMembers(hasRecoveredMembers)
@@ -221,25 +219,6 @@ final class Replica {
     private boolean isLogComplete() {
         return restriction.allowsVoteFor(log.getLastPosition())
                 && restriction.getLossSuspicion() == LossSuspicion.NO_LOSS;
-    }
-
-    /** Whether the term and the log cover every vote and acknowledgment of this node, also of its earlier processes. */
-    boolean canCreateFinalReport() {
-        return member != null && member.getStopCause() == null && receiver == null && !isRestarting && isLogComplete();
-    }
-
-    /** Ends this process's participation in the group, and completes when the reported state is durable. */
-    CompletableFuture<FinalReport> stopPermanently() {
-        isStopped = true;
-        stopMember();
-        FinalReport report = FinalReport.newBuilder()
-                .setMapEpoch(context.membership.getMap().epoch())
-                .setTerm(log.getCurrentTerm())
-                .setLast(log.getLastPosition())
-                .build();
-        CompletableFuture<FinalReport> durableReport = new CompletableFuture<>();
-        log.runWhenDurable(() -> durableReport.complete(report));
-        return durableReport;
     }
 
     ReplicaStatus getStatus() {
@@ -270,9 +249,6 @@ final class Replica {
     }
 
     void onTick(boolean isLogFailing) {
-        if (isStopped) {
-            return;
-        }
         Leadership leadership = getLeadership();
         checksums.onTick(leadership == null ? List.of() : leadership.listFollowerIds());
         if (leadership != null) {
@@ -375,7 +351,7 @@ final class Replica {
             areMembersUnflushed = true;
             hasRecoveredMembers = outcome.bestPosition().getIndex() > 0;
         } else if (outcome.isChosenSurvivor() && !context.isGone(context.nodeId)) {
-            becomeOnlyVoter();
+            replaceVoters(outcome.survivingVoterIds());
         }
         if (log.getLastIndex() == 0 && outcome.isInitialMemberMissing()) {
             flushStore(() -> probe = new RecoveryProbe(context, groupId));
@@ -385,20 +361,24 @@ final class Replica {
     }
 
     /** Commits the whole log by the operator's decision. The group then grows back into its copyset. */
-    private void becomeOnlyVoter() {
+    private void replaceVoters(List<Integer> voterIds) {
+        LossSuspicion suspicion = restriction.getLossSuspicion();
         LOGGER.warn(
-                "The majority of groupId={} is lost; it resumes from this replica at index={}",
+                "The majority of groupId={} is lost; it resumes from this replica at index={} with voterIds={} and {}",
                 groupId,
-                log.getLastIndex());
+                log.getLastIndex(),
+                voterIds,
+                suspicion);
         endStateTransfer();
         log.raiseTerm(log.getCurrentTerm() + 1);
         RaftEntry.Builder entry = RaftEntry.newBuilder().setTerm(log.getCurrentTerm());
         log.appendEntry(entry.setIndex(log.getLastIndex() + 1)
-                .setTermStart(
-                        TermStart.newBuilder().setFollowsPossibleLoss(true).setHasLostMajority(true))
+                .setTermStart(TermStart.newBuilder()
+                        .setFollowsPossibleLoss(suspicion != LossSuspicion.NO_LOSS)
+                        .setHasLostMajority(suspicion == LossSuspicion.EVIDENT_LOSS))
                 .build());
         log.appendEntry(entry.setIndex(log.getLastIndex() + 1)
-                .setMembers(GroupMembers.newBuilder().addVoterIds(context.nodeId))
+                .setMembers(GroupMembers.newBuilder().addAllVoterIds(voterIds))
                 .build());
         log.listUnappliedEntries().forEach(state::applyEntry);
         restriction.clearLossSuspicion();
@@ -484,6 +464,14 @@ final class Replica {
 
     private boolean includes(LogPosition committedPosition) {
         return committedPosition.getIndex() <= state.getIndex() || log.contains(committedPosition);
+    }
+
+    private long findPendingMembersIndex() {
+        return log.listUnappliedEntries().stream()
+                .filter(entry -> entry.hasMembers() && !entry.getMembers().getIsDemotion())
+                .mapToLong(RaftEntry::getIndex)
+                .max()
+                .orElse(0);
     }
 
     private List<Integer> listLatestVoterIds() {

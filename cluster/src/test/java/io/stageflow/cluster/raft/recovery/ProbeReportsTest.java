@@ -23,14 +23,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ProbeReportsTest {
     private static final int GROUP_ID = 0;
     private static final int LOCAL_NODE_ID = 1;
+    private static final long DEMOTION_INDEX = 7;
     private static final ClusterMap INITIAL_MAP = Placement.createInitialMap(PlacementTest.createNodes(4, 4), 4);
     private static final int COPYSET_ID = INITIAL_MAP.getGroupCopyset(GROUP_ID).copysetId();
 
     /** One input of the decision function, and a summary of the expected decision. */
-    private static final class Row {
+    static final class Row {
         final String name;
         final SortedMap<Integer, ReplicaReport> reports = new TreeMap<>();
         ClusterMap map = INITIAL_MAP.withCopyset(new Copyset(COPYSET_ID, List.of(0, 1, 2)));
+        Set<Integer> silentIds = Set.of(0, 2, 3);
         String expectedDecision = "";
 
         Row(String name) {
@@ -39,6 +41,11 @@ class ProbeReportsTest {
 
         Row addReport(int nodeId, ReplicaReport.Builder report) {
             reports.put(nodeId, report.build());
+            return this;
+        }
+
+        Row clearSilentIds() {
+            silentIds = Set.of();
             return this;
         }
 
@@ -124,10 +131,97 @@ class ProbeReportsTest {
                         .expectDecision("delete"));
     }
 
+    /** Nodes 1 and 2 have demoted node 0. */
+    static Stream<Row> listRowsWithADemotion() {
+        return Stream.of(
+                new Row("both voters have applied the demotion")
+                        .addReport(1, createDemotedReport(9))
+                        .addReport(2, createDemotedReport(9))
+                        .expectDecision("resume at 9"),
+                new Row("the demoted member may still answer")
+                        .clearSilentIds()
+                        .addReport(1, createDemotedReport(9))
+                        .addReport(2, createDemotedReport(9))
+                        .expectDecision("await [0]"),
+                new Row("the disk is older than the demotion")
+                        .addReport(1, createReport(5))
+                        .addReport(2, createDemotedReport(9))
+                        .expectDecision("resume at 9"),
+                new Row("the disk is empty")
+                        .addReport(1, ReplicaReport.newBuilder())
+                        .addReport(2, createDemotedReport(9))
+                        .expectDecision("resume at 9"),
+                new Row("only the shorter log has applied the demotion")
+                        .addReport(1, createDemotedReport(8))
+                        .addReport(2, appendMembers(createReport(5), 9))
+                        .expectDecision("resume at 9"),
+                new Row("the other voter is silent")
+                        .addReport(0, createReport(5))
+                        .addReport(1, createDemotedReport(9))
+                        .expectDecision("await [2]"),
+                new Row("no member has applied the demotion")
+                        .addReport(1, createReport(5))
+                        .addReport(2, appendMembers(createReport(5), DEMOTION_INDEX))
+                        .expectDecision("await [0]"),
+                new Row("only the demoted member has the demotion, so it cannot campaign")
+                        .addReport(0, appendMembers(createReport(5), 9))
+                        .addReport(1, ReplicaReport.newBuilder())
+                        .addReport(2, createReport(6))
+                        .expectDecision("resume at 6"),
+                new Row("the other voter has an unapplied marker")
+                        .addReport(1, createDemotedReport(8))
+                        .addReport(2, appendMembers(createDemotedReport(8), 9).setPendingMembersIndex(9))
+                        .expectDecision("await [0]"),
+                new Row("the other voter has applied a marker")
+                        .addReport(1, createDemotedReport(8))
+                        .addReport(2, createReport(9, 1, 2))
+                        .expectDecision("await [0]"),
+                new Row("an empty voter is the target of a move, and the other has restarted")
+                        .moveSlot(2, 2)
+                        .addReport(1, createDemotedReport(9))
+                        .addReport(2, ReplicaReport.newBuilder())
+                        .expectDecision("await [0]"),
+                new Row("a voter is the target of a move, and has kept running")
+                        .moveSlot(2, 2)
+                        .addReport(1, createDemotedReport(8))
+                        .addReport(2, createDemotedReport(9).setIsLogComplete(true))
+                        .expectDecision("resume at 9"),
+                new Row("the demoted member is lost")
+                        .declareLost(0)
+                        .addReport(1, createDemotedReport(8))
+                        .addReport(2, createDemotedReport(9))
+                        .expectDecision("resume at 9"),
+                new Row("the other voter is lost, and the demoted member is silent")
+                        .declareLost(2)
+                        .addReport(1, createDemotedReport(9).setIsLogComplete(true))
+                        .expectDecision("await [0]"),
+                new Row("the other voter is lost, and this one has kept running")
+                        .declareLost(2)
+                        .addReport(0, createDemotedReport(9))
+                        .addReport(1, createDemotedReport(9).setIsLogComplete(true))
+                        .expectDecision("survive at 9"),
+                new Row("the other voter is lost, and this one has restarted")
+                        .declareLost(2)
+                        .addReport(0, createReport(5))
+                        .addReport(1, createDemotedReport(9))
+                        .expectDecision("survive at 9 with POSSIBLE_LOSS"),
+                new Row("the other voter is lost, and the demoted member has the longer log")
+                        .declareLost(2)
+                        .addReport(0, createDemotedReport(10))
+                        .addReport(1, createDemotedReport(9))
+                        .expectDecision("resume at 10 with POSSIBLE_LOSS"),
+                new Row("the other voter and the demoted member are lost")
+                        .declareLost(0)
+                        .declareLost(2)
+                        .addReport(1, createDemotedReport(9).setIsLogComplete(true))
+                        .expectDecision("survive at 9 with EVIDENT_LOSS"));
+    }
+
     @ParameterizedTest(name = "{0}")
-    @MethodSource({"listRowsWithThreeVoters"})
+    @MethodSource({"listRowsWithThreeVoters", "listRowsWithADemotion"})
     void decidesFromTheMapAndTheReports(Row row) {
-        ProbeDecision decision = new ProbeReports(row.map, GROUP_ID, LOCAL_NODE_ID, row.reports, Set.of()).decide();
+        ProbeDecision decision =
+                new ProbeReports(row.map, GROUP_ID, LOCAL_NODE_ID, row.reports, row.silentIds).decide();
 
         assertThat(summarizeDecision(decision)).isEqualTo(row.expectedDecision);
     }
@@ -142,6 +236,22 @@ class ProbeReportsTest {
                         + resume.bestPosition().getIndex()
                         + (resume.lossSuspicion() == LossSuspicion.NO_LOSS ? "" : " with " + resume.lossSuspicion());
         };
+    }
+
+    private static ReplicaReport.Builder createDemotedReport(long appliedIndex) {
+        ReplicaReport.Builder report = createReport(appliedIndex, 1, 2);
+        report.getAppliedBuilder()
+                .setMembersIndex(DEMOTION_INDEX)
+                .getMembersBuilder()
+                .setIsDemotion(true);
+        return report;
+    }
+
+    /** Extends the log with unapplied entries, of which one has the voters 1 and 2. */
+    private static ReplicaReport.Builder appendMembers(ReplicaReport.Builder report, long lastIndex) {
+        return report.setLast(GroupLog.createPosition(1, lastIndex))
+                .clearVoterIds()
+                .addAllVoterIds(List.of(1, 2));
     }
 
     private static ReplicaReport.Builder createReport(long appliedIndex) {
