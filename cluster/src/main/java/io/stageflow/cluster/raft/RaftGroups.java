@@ -52,6 +52,12 @@ public interface RaftGroups {
 
     boolean isLocalLeader(int groupId);
 
+    /** Returns the members that have no vote in a local group which needs both of its two voters. */
+    List<Integer> listDemotedNodeIds();
+
+    /** Sets how long a follower that may still run is silent before it loses its vote. */
+    void setDemotionDelay(Duration demotionDelay);
+
     /** Returns the groups that have a replica on this node, in ascending order. */
     List<Integer> listLocalGroups();
 

@@ -33,6 +33,7 @@ public final class ClusterAdministration {
 
     private final NodeEnvironment environment;
     private final MembershipService membership;
+    private final RaftGroups groups;
     private final MapGroup mapGroup;
     private final HealthProbe healthProbe;
     private final MapController controller;
@@ -47,6 +48,7 @@ public final class ClusterAdministration {
             BooleanSupplier isDiskFull) {
         this.environment = environment;
         this.membership = membership;
+        this.groups = groups;
         this.mapGroup = new MapGroup(membership, groups);
         this.healthProbe = new HealthProbe(
                 environment,
@@ -76,6 +78,16 @@ public final class ClusterAdministration {
                 "node_format_version", "The newest format version that this build reads", () -> FormatVersions.NEWEST);
         healthProbe.start();
         controller.scheduleRound();
+    }
+
+    /** See {@link RaftGroups#listDemotedNodeIds}. Called on the event loop. */
+    public List<Integer> listDemotedNodeIds() {
+        return groups.listDemotedNodeIds();
+    }
+
+    /** See {@link RaftGroups#setDemotionDelay}. Called on the event loop. */
+    public void setDemotionDelay(Duration demotionDelay) {
+        groups.setDemotionDelay(demotionDelay);
     }
 
     /** Throws if this build cannot read the cluster's formats, and stops the node if a later map has such formats. */

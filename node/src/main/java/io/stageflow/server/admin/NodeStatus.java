@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param livePartnerIds the partners from which a recent heartbeat has arrived
  * @param servedPartitionIds the partitions that have a leader and no replay, as far as this node has replicas of them;
  *     null from a node whose build does not report them
+ * @param demotedNodeIds the members without a vote in this node's groups with two voters; null from an older build
  * @param metrics by {@code name} or {@code name{label=value}}
  */
 public record NodeStatus(
@@ -21,5 +22,6 @@ public record NodeStatus(
         List<String> problems,
         List<Integer> livePartnerIds,
         @Nullable List<Integer> servedPartitionIds,
+        @Nullable List<Integer> demotedNodeIds,
         double cpuSeconds,
         Map<String, Double> metrics) {}

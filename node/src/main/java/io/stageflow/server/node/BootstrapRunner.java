@@ -73,6 +73,7 @@ final class BootstrapRunner {
                                 List.of(describeWait()),
                                 List.of(),
                                 List.of(),
+                                List.of(),
                                 ProcessMetrics.getCpuSeconds(),
                                 Map.of())));
         server.addPublicRoute("/ready", _ -> AdminServer.Response.createJson(503, Map.of("accepting", false)));

@@ -130,6 +130,7 @@ public final class MonitoringRoutes {
                         .filter(partition -> !partition.isReplaying())
                         .map(PartitionStatus::partitionId)
                         .toList(),
+                environment.callOnEventLoop(node.getAdministration()::listDemotedNodeIds),
                 ProcessMetrics.getCpuSeconds(),
                 values);
     }
@@ -157,11 +158,20 @@ public final class MonitoringRoutes {
                                 && result.responseSeconds() > MAX_HEARTBEAT_AGE.toSeconds()))
                 .map(NodeOperations.Result::nodeId)
                 .collect(Collectors.toSet());
+        Set<Integer> demotedNodeIds = results.values().stream()
+                .flatMap(result -> Stream.ofNullable(result.value()))
+                .flatMap(status -> Stream.ofNullable(status.demotedNodeIds()).flatMap(List::stream))
+                .collect(Collectors.toSet());
         List<ClusterStatus.Node> nodes = new ArrayList<>();
         for (NodeInfo info : map.nodes().values()) {
             var result = results.getOrDefault(
                     info.nodeId(), new NodeOperations.Result<>(info.nodeId(), null, "declared lost", 0));
             NodeStatus status = result.value();
+            List<String> problems =
+                    new ArrayList<>(status == null ? List.of(String.valueOf(result.error())) : status.problems());
+            if (demotedNodeIds.contains(info.nodeId()) && !map.isLost(info.nodeId())) {
+                problems.add("demoted: its partitions need both other members until it catches up");
+            }
             nodes.add(new ClusterStatus.Node(
                     info.nodeId(),
                     info.address(),
@@ -169,8 +179,8 @@ public final class MonitoringRoutes {
                     info.state(),
                     map.holdsData(info.nodeId()),
                     runningNodeIds.contains(info.nodeId()),
-                    status != null && status.problems().isEmpty(),
-                    status == null ? List.of(String.valueOf(result.error())) : status.problems(),
+                    problems.isEmpty(),
+                    problems,
                     result.responseSeconds(),
                     status == null ? Map.of() : status.metrics()));
         }

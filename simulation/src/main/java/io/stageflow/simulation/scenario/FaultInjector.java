@@ -51,6 +51,7 @@ final class FaultInjector {
         STORE_READ_ERRORS,
         STORE_STALL,
         REPLACED_WRITER,
+        ALTERNATING_OUTAGES,
         CLONE,
         JOIN,
         DRAIN
@@ -71,6 +72,7 @@ final class FaultInjector {
     private final DataLossGuard dataLossGuard;
     private final StoreFaults storeFaults;
     private final ReplacedWriter replacedWriter;
+    private final AlternatingOutages alternatingOutages;
 
     private boolean isStopped;
     private int faultCount;
@@ -91,6 +93,7 @@ final class FaultInjector {
         this.maxFaultInterval = Duration.ofMillis(300L << random.nextInt(5));
         this.dataLossGuard = new DataLossGuard(cluster);
         this.replacedWriter = new ReplacedWriter(cluster, workload);
+        this.alternatingOutages = new AlternatingOutages(cluster, workload, dataLossGuard, random);
         this.storeFaults = new StoreFaults(cluster, random);
     }
 
@@ -117,6 +120,7 @@ final class FaultInjector {
     /** Ends all faults, and returns how many were injected. */
     int stop() {
         isStopped = true;
+        alternatingOutages.stopOutages();
         pendingRecoveries.forEach(Runnable::run);
         pendingRecoveries.clear();
         network.clearFaults();
@@ -133,6 +137,7 @@ final class FaultInjector {
                     BIT_FLIP,
                     FAILED_SYNC,
                     PERMANENT_LOSS,
+                    ALTERNATING_OUTAGES,
                     WRONG_LOSS_DECLARATION -> dataLossGuard.selectMachine(drawnMachine);
             default -> drawnMachine;
         };
@@ -237,6 +242,7 @@ final class FaultInjector {
             case CLONE ->
                 new CloneFault(cluster, nodeId, drawImage(machine), random.nextBoolean()).start(workload::startSession);
             case REPLACED_WRITER -> applyFault(() -> replacedWriter.isolateWriter(machine), () -> {});
+            case ALTERNATING_OUTAGES -> applyFault(() -> alternatingOutages.startOutages(machine), () -> {});
             case JOIN -> applyFault(operator::joinMachine, () -> {});
             case DRAIN -> applyFault(() -> operator.drainMachine(machine), () -> {});
         };

@@ -8,6 +8,7 @@ import io.stageflow.cluster.io.RestartRequiredException;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.NodeExcludedException;
+import io.stageflow.cluster.raft.group.PartnerAbsences;
 import io.stageflow.cluster.topology.ClusterAdministration;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.simulation.SimulatedCluster;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The machines of a scenario, each running a production {@link ClusterNode} with a {@link ListGraph}. */
 final class ScenarioCluster {
+    /** Lets the faults, which last seconds, cause demotions. */
+    static final Duration SHORT_DEMOTION_DELAY = Duration.ofMillis(1500);
+
     private static final long SMALL_MEMORY_BUDGET_BYTES = 128 << 10;
     private static final int MAX_CREATION_ATTEMPT_COUNT = 10;
 
@@ -57,13 +61,14 @@ final class ScenarioCluster {
     private final BitSet retiredNodeIds = new BitSet();
     private final BitSet faultyDiskNodeIds = new BitSet();
     private final Duration replacementDelay;
+    private final Duration demotionDelay;
     private final int minRelayNodeCount;
     private final BitSet startingNodeIds = new BitSet();
     private @Nullable SimulatedMachine<Client> latentDamageMachine;
 
     /**
-     * With {@code hasRandomSettings}, the seed also selects the memory budget, the replacement delay and the use of
-     * relays.
+     * With {@code hasRandomSettings}, the seed also selects the memory budget, the replacement and demotion delays, and
+     * the use of relays.
      */
     ScenarioCluster(long seed, boolean hasRandomSettings, Consumer<String> trace) {
         this.machines = new SimulatedCluster<>(seed, 0, this::startClient);
@@ -74,6 +79,8 @@ final class ScenarioCluster {
         this.minRelayNodeCount =
                 hasRandomSettings && seed % 3 == 0 ? 0 : DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT;
         this.hasSmallMemory = hasRandomSettings && random.nextInt(4) == 0;
+        this.demotionDelay =
+                hasRandomSettings && seed % 2 == 1 ? SHORT_DEMOTION_DELAY : PartnerAbsences.DEFAULT_DEMOTION_DELAY;
         this.replacementDelay = hasRandomSettings && random.nextInt(4) == 0
                 ? Duration.ofSeconds(2)
                 : ClusterAdministration.DEFAULT_REPLACEMENT_DELAY;
@@ -235,6 +242,7 @@ final class ScenarioCluster {
         node.getAdministration().setReplacementDelay(replacementDelay);
         minPartitionsPerNode.ifPresent(node.getAdministration()::setMinPartitionsPerNode);
         node.getDeliveryForwarder().setMinRelayNodeCount(minRelayNodeCount);
+        node.getAdministration().setDemotionDelay(demotionDelay);
         node.start();
         return new Client((SimulatedProcess) environment, node, history);
     }

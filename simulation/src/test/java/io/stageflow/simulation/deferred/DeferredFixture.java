@@ -289,6 +289,14 @@ final class DeferredFixture {
         }
 
         @Override
+        public List<Integer> listDemotedNodeIds() {
+            return List.of();
+        }
+
+        @Override
+        public void setDemotionDelay(Duration demotionDelay) {}
+
+        @Override
         public List<Integer> listLocalGroups() {
             return memberIds.contains(environment.getNodeId()) ? List.of(0) : List.of();
         }

@@ -3,10 +3,13 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition answers while two of its members run and reach each other. */
 class MajorityAvailabilityTest {
@@ -44,6 +47,32 @@ class MajorityAvailabilityTest {
 
         assertThat(listUnavailablePartitionIds(2))
                 .as("unavailable partitions after the restart")
+                .isEmpty();
+    }
+
+    @ParameterizedTest(name = "isDiskEmpty={0}")
+    @ValueSource(booleans = {false, true})
+    void keyTakesRequestsAndCommandsAfterACrashWhileAnotherMemberIsDown(boolean isDiskEmpty) {
+        LogCluster nineNodes = new LogCluster(1, 9);
+        List<Integer> memberIds = nineNodes.listMemberIds("a");
+        int writerId = memberIds.get(2);
+        nineNodes.clientNodeId = writerId;
+        nineNodes.sendRequests(writerId, List.of("a"), 5, 100);
+        nineNodes.machines.getMachine(memberIds.get(0)).cutPower();
+        nineNodes.simulation.advanceTime(Duration.ofSeconds(16));
+        SimulatedMachine<ClusterNode<Integer>> partner = nineNodes.machines.getMachine(memberIds.get(1));
+        partner.kill();
+        if (isDiskEmpty) {
+            partner.wipeStorage();
+        }
+        partner.start();
+        nineNodes.simulation.advanceTime(Duration.ofSeconds(10));
+
+        nineNodes.sendRequests(writerId, List.of("a"), 5, 100);
+        nineNodes.sendRequests(memberIds.get(1), List.of("a"), 5, 100);
+        assertThat(nineNodes.awaitElements("a", 15)).hasSize(15);
+        nineNodes.clientNodeId = memberIds.get(1);
+        assertThat(nineNodes.findFailure(node -> node.getKeyedClient().executeCommand("a", new byte[] {1})))
                 .isEmpty();
     }
 

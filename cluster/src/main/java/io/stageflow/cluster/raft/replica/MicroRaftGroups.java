@@ -124,7 +124,7 @@ public final class MicroRaftGroups implements RaftGroups {
         return CompletableFuture.allOf();
     }
 
-    /** Sets how long a follower that may still run is silent before it loses its vote. */
+    @Override
     public void setDemotionDelay(Duration demotionDelay) {
         context.partnerAbsences.setDemotionDelay(demotionDelay);
     }
@@ -215,7 +215,7 @@ public final class MicroRaftGroups implements RaftGroups {
         return getMappedReplicas().values().stream().map(Replica::getStatus).toList();
     }
 
-    /** Returns the members that have no vote in a local group which needs both of its two voters. */
+    @Override
     public List<Integer> listDemotedNodeIds() {
         return listTwoVoterStatuses().stream()
                 .flatMap(status -> context.getCopysetNodeIds(status.groupId()).stream()

@@ -1,0 +1,180 @@
+package io.stageflow.simulation.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.FormatVersions;
+import io.stageflow.cluster.raft.group.PartnerAbsences;
+import io.stageflow.simulation.SimulatedCluster;
+import io.stageflow.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Compares the time without a leader while two members are up, with and without demotion, over random schedules of two
+ * outages. {@code -Draft.seedCount=N -Draft.delaySeconds=1,10,30} prints the table of
+ * {@code journal/voter-demotion.md}.
+ */
+class DemotionAvailabilityTest {
+    private static final int GROUP_ID = 0;
+    private static final double MAX_OUTAGE_SECONDS = 300;
+    private static final double RECOVERY_SECONDS = 5;
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
+
+    enum Arrival {
+        /** At a constant rate, so a schedule counts in proportion to the duration of its first outage. */
+        INDEPENDENT,
+        /** Within 30 s of the first outage, as after a common cause. */
+        CORRELATED
+    }
+
+    private enum Kind {
+        CRASH(2),
+        POWER_LOSS(30),
+        PAUSE(1),
+        ISOLATION(1);
+
+        final double minSeconds;
+
+        Kind(double minSeconds) {
+            this.minSeconds = minSeconds;
+        }
+    }
+
+    private record Outage(int nodeId, Kind kind, double startSeconds, double endSeconds) {}
+
+    private record Schedule(long seed, List<Outage> outages, double weight) {}
+
+    @ParameterizedTest
+    @EnumSource
+    void demotionShortensTheTimeWithoutALeader(Arrival arrival) {
+        List<Schedule> schedules = LongStream.range(0, Long.getLong("raft.seedCount", 50))
+                .mapToObj(seed -> drawSchedule(seed, arrival))
+                .toList();
+        double[] baselineSeconds = measureSchedules(schedules, Optional.empty());
+        double baselineMean = computeMean(schedules, baselineSeconds);
+        System.out.printf("arrival=%s without demotion: meanSeconds=%.2f%n", arrival, baselineMean);
+        String defaultSeconds = String.valueOf(PartnerAbsences.DEFAULT_DEMOTION_DELAY.toSeconds());
+        for (Duration delay : Stream.of(
+                        System.getProperty("raft.delaySeconds", defaultSeconds).split(",", -1))
+                .map(seconds -> Duration.ofSeconds(Long.parseLong(seconds)))
+                .toList()) {
+            double[] seconds = measureSchedules(schedules, Optional.of(delay));
+            double[] addedSeconds = IntStream.range(0, seconds.length)
+                    .mapToDouble(index -> Math.max(0, seconds[index] - baselineSeconds[index]))
+                    .toArray();
+            System.out.printf(
+                    "arrival=%s delaySeconds=%d meanSeconds=%.2f addedMeanSeconds=%.2f betterCount=%d worseCount=%d%n",
+                    arrival,
+                    delay.toSeconds(),
+                    computeMean(schedules, seconds),
+                    computeMean(schedules, addedSeconds),
+                    countLonger(baselineSeconds, seconds),
+                    countLonger(seconds, baselineSeconds));
+            if (delay.equals(PartnerAbsences.DEFAULT_DEMOTION_DELAY)) {
+                assertThat(computeMean(schedules, seconds)).isLessThan(baselineMean);
+            }
+        }
+    }
+
+    private static Schedule drawSchedule(long seed, Arrival arrival) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Outage first = drawOutage(random, random.nextInt(3), 0);
+        double exposedSeconds = first.endSeconds() + RECOVERY_SECONDS;
+        Outage second = drawOutage(
+                random,
+                (first.nodeId() + random.nextInt(1, 3)) % 3,
+                random.nextDouble(arrival == Arrival.INDEPENDENT ? exposedSeconds : 30));
+        return new Schedule(seed, List.of(first, second), arrival == Arrival.INDEPENDENT ? exposedSeconds : 1);
+    }
+
+    /** Each order of magnitude of the duration is equally likely. */
+    private static Outage drawOutage(SplittableRandom random, int nodeId, double startSeconds) {
+        Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
+        double seconds = kind.minSeconds * StrictMath.pow(MAX_OUTAGE_SECONDS / kind.minSeconds, random.nextDouble());
+        return new Outage(nodeId, kind, startSeconds, startSeconds + seconds);
+    }
+
+    private static double[] measureSchedules(List<Schedule> schedules, Optional<Duration> demotionDelay) {
+        return schedules.parallelStream()
+                .mapToDouble(schedule -> measureSecondsWithoutLeader(schedule, demotionDelay))
+                .toArray();
+    }
+
+    private static double measureSecondsWithoutLeader(Schedule schedule, Optional<Duration> demotionDelay) {
+        ClusterMap map = SimulatedCluster.createMap(3);
+        RaftCluster cluster = new RaftCluster(
+                schedule.seed(),
+                demotionDelay.isPresent() ? map : map.withFormatVersion(FormatVersions.FORMAT_2),
+                _ -> {},
+                /* hasChecksums= */ false);
+        demotionDelay.ifPresent(cluster::setDemotionDelay);
+        cluster.waitUntilHealthy();
+        List<Integer> availableIds = new ArrayList<>(List.of(0, 1, 2));
+        double endSeconds = 0;
+        for (Outage outage : schedule.outages()) {
+            cluster.simulation.schedule(toDuration(outage.startSeconds()), () -> {
+                availableIds.remove(Integer.valueOf(outage.nodeId()));
+                beginOutage(cluster, outage);
+            });
+            cluster.simulation.schedule(toDuration(outage.endSeconds()), () -> {
+                availableIds.add(outage.nodeId());
+                cluster.nodes.getNetwork().setNodeIsolated(outage.nodeId(), false);
+                SimulatedMachine<RaftCluster.Node> machine = cluster.nodes.getMachine(outage.nodeId());
+                machine.resume();
+                if (!machine.isRunning()) {
+                    machine.start();
+                }
+            });
+            endSeconds = Math.max(endSeconds, outage.endSeconds() + RECOVERY_SECONDS);
+        }
+        long leaderlessCount = 0;
+        for (long sample = toDuration(endSeconds).dividedBy(SAMPLE_INTERVAL); sample > 0; sample--) {
+            cluster.simulation.advanceTime(SAMPLE_INTERVAL);
+            if (availableIds.size() >= 2
+                    && availableIds.stream()
+                            .noneMatch(id -> cluster.nodes.getNode(id).groups().isLocalLeader(GROUP_ID))) {
+                leaderlessCount++;
+            }
+        }
+        cluster.waitUntilHealthy();
+        return leaderlessCount * SAMPLE_INTERVAL.toMillis() / 1000.0;
+    }
+
+    private static void beginOutage(RaftCluster cluster, Outage outage) {
+        SimulatedMachine<RaftCluster.Node> machine = cluster.nodes.getMachine(outage.nodeId());
+        switch (outage.kind()) {
+            case CRASH -> machine.kill();
+            case POWER_LOSS -> machine.cutPower();
+            case PAUSE -> machine.pause();
+            case ISOLATION -> cluster.nodes.getNetwork().setNodeIsolated(outage.nodeId(), true);
+        }
+    }
+
+    private static Duration toDuration(double seconds) {
+        return Duration.ofMillis(Math.round(1000 * seconds));
+    }
+
+    private static double computeMean(List<Schedule> schedules, double[] seconds) {
+        return IntStream.range(0, seconds.length)
+                        .mapToDouble(
+                                index -> seconds[index] * schedules.get(index).weight())
+                        .sum()
+                / schedules.stream().mapToDouble(Schedule::weight).sum();
+    }
+
+    /** Ignores the differences that one election explains. */
+    private static long countLonger(double[] seconds, double[] otherSeconds) {
+        return IntStream.range(0, seconds.length)
+                .filter(index -> seconds[index] > otherSeconds[index] + 3)
+                .count();
+    }
+}
