@@ -7,8 +7,8 @@ import java.lang.invoke.MethodHandleProxies;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets the event loop run before the node's other threads. A client's request visits event loops up to eight times,
- * and on a saturated CPU each visit would wait for the time slices of all those threads. The loop takes no more CPU,
+ * Lets the event loop run before the node's other threads. A client's request visits event loops up to eight times, and
+ * on a saturated CPU each visit would wait for the time slices of all those threads. The loop takes no more CPU,
  * because it has only the work that they and admission give it. See journal/imap-latency.md.
  */
 public final class EventLoopPriority {
@@ -33,7 +33,7 @@ public final class EventLoopPriority {
         if (setter.setNiceValue(PRIO_PROCESS, CALLING_THREAD_ID, NICE_VALUE) != 0) {
             LoggerFactory.getLogger(EventLoopPriority.class)
                     .info(
-                            "The event loop may not have niceValue={}, so IMAP is slower in an overload; see docs/operations.md",
+                            "The event loop may not have niceValue={}, so IMAP is slower in an overload; see docs/imap.md",
                             NICE_VALUE);
         }
     }
