@@ -97,7 +97,7 @@ Three pinned one-core nodes of b4d3e84c on tmpfs, 400 messages/s, a generator on
 | **Polls, and readers use TLS** | 819; 767; 699; 782 | 0.57-0.65 | 1.1-1.2 |
 
 **This did not resolve the effect on the nodes**, nor did three longer rounds of total CPU: other work on the host moved each variant by more than the variants differ.
-It does show the costs. Polling adds about 0.3 ms per round trip. Spinning takes every CPU that the generator may use, which it would have to share with its own
+The mechanism holds, though: in 800 samples of the loops' `wchan`, none was in `epoll_wait`. The runs do show the costs. Polling adds about 0.3 ms per round trip. Spinning takes every CPU that the generator may use, which it would have to share with its own
 readers and, on small machines, with the network tunnel. Without CPU limits, as in the demo, the generator still blocks.
 
 ### Disk bytes
