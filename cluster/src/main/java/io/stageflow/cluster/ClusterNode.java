@@ -1,5 +1,7 @@
 package io.stageflow.cluster;
 
+import io.stageflow.cluster.archive.Archive;
+import io.stageflow.cluster.archive.ArchiveSettings;
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.delivery.DeliveryForwarder;
 import io.stageflow.cluster.delivery.UndeliveredRequest;
@@ -45,6 +47,7 @@ import io.stageflow.core.scheduler.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -52,6 +55,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node of a cluster that runs {@code graph}. Production and the simulation both use this class. It is created and
@@ -79,6 +83,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     private final SharedState sharedState;
     private final StoreMonitor storeMonitor;
     private final StopCheck stopCheck;
+    private volatile @Nullable Archive archive;
 
     public ClusterNode(NodeEnvironment environment, ClusterMap initialMap, Graph<I> graph) {
         this.environment = environment;
@@ -136,6 +141,18 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 new PartitionActivator(environment, rpc, membership, groups)::requestActivation);
         administration =
                 new ClusterAdministration(environment, rpc, membership, groups, this::isCopysetComplete, log::isFull);
+    }
+
+    /** Must precede {@link #start}, so that the archive gets every release. */
+    public void enableArchive(ArchiveSettings settings) {
+        Archive created = new Archive(environment, membership, log, keyedClient, settings);
+        created.start();
+        archive = created;
+    }
+
+    /** Thread-safe. */
+    public Optional<Archive> findArchive() {
+        return Optional.ofNullable(archive);
     }
 
     public void start() {

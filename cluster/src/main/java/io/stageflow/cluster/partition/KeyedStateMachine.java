@@ -178,6 +178,10 @@ public final class KeyedStateMachine implements GroupStateMachine {
                 SplitParent.applyStep(state, range, operation.getSplitStep()).toByteArray();
             case SPLIT_CHUNK -> applyChunk(range, state, operation.getSplitChunk());
             case UNFINISHED_RECORD -> releaseIfUnapplied(range, state, operation.getUnfinishedRecord());
+            case CATALOG_UPDATE ->
+                range.containsKey(operation.getCatalogUpdate().getKey())
+                        ? CatalogTable.applyUpdate(state, operation.getCatalogUpdate())
+                        : MISROUTED;
             case DELIVERIES -> applyBatches(range, state, operation);
             case COMMAND -> applyCommand(range, state, operation);
             case COMPLETED_RELEASES -> removeReleases(state, operation.getCompletedReleases());
@@ -252,6 +256,9 @@ public final class KeyedStateMachine implements GroupStateMachine {
         if ((query.hasKey() && !range.containsKey(query.getKey()))
                 || (query.hasKeysAfter() && query.getRangeCount() != range.rangeCount())) {
             return query.getOutcomeToken().isEmpty() ? MISROUTED : NO_RESULT;
+        }
+        if (query.hasCatalogWithReleases()) {
+            return CatalogTable.readRow(state, query.getKey(), query.getCatalogWithReleases());
         }
         if (query.hasSplitChunk()) {
             return SplitChunkReader.readChunk(state, partitioning, query.getSplitChunk())

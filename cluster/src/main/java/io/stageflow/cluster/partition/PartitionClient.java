@@ -2,6 +2,8 @@ package io.stageflow.cluster.partition;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.proto.CatalogRow;
+import io.stageflow.cluster.keyed.proto.CatalogUpdate;
 import io.stageflow.cluster.keyed.proto.ChangeWatch;
 import io.stageflow.cluster.keyed.proto.CommandResult;
 import io.stageflow.cluster.keyed.proto.KeyList;
@@ -193,6 +195,25 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
                 .build()
                 .toByteArray();
         return sendToOwner(key, partitionId -> groups.replicate(partitionId, operation, TIMEOUT));
+    }
+
+    /** Applies an update to the archive's catalog, and returns the row without its releases. */
+    public CompletableFuture<CatalogRow> updateCatalogRow(CatalogUpdate update) {
+        byte[] operation =
+                PartitionOperation.newBuilder().setCatalogUpdate(update).build().toByteArray();
+        return sendToOwner(update.getKey(), partitionId -> groups.replicate(partitionId, operation, TIMEOUT))
+                .thenApply(result -> Codec.decodeTrusted(CatalogRow::parseFrom, result));
+    }
+
+    /** Reads a row of the archive's catalog linearizably, also during a replay. */
+    public CompletableFuture<CatalogRow> readCatalogRow(String key, boolean includesReleases, Duration timeout) {
+        byte[] query = KeyedQuery.newBuilder()
+                .setKey(key)
+                .setCatalogWithReleases(includesReleases)
+                .build()
+                .toByteArray();
+        return sendToOwner(key, partitionId -> groups.runQuery(partitionId, query, timeout))
+                .thenApply(result -> Codec.decodeTrusted(CatalogRow::parseFrom, result));
     }
 
     /** Declares that the partition has lost acknowledged operations, which raises its loss generation. */

@@ -30,6 +30,8 @@
  * 28                                  -> time of the last confirmed loss at format 2, in epoch seconds (8)
  * 29                                  -> loss number (8); if absent, the loss generation
  * 32 stateName key entryKey           -> a value of another state
+ * 32 "" key                           -> the value of a row of the archive's catalog
+ * 32 "" key release                   -> that release
  * 33 vertexName kind(1)               -> OutboxQueue
  * 34 vertexName kind(1) target(4)     -> OutboxChannel
  * 35 vertexName kind(1) target(4) sequence(8) -> PendingItem

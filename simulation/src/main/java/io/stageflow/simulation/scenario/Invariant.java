@@ -33,6 +33,9 @@ enum Invariant {
     I14_NEW_VERSION_TAKES_EFFECT,
     STAGE_OUTPUT_CORRECT,
     EVERY_SPLIT_ENDS,
+    REFERENCED_BODY_ARCHIVED,
+    RELEASED_BODY_ERASED_FROM_ARCHIVE,
+    ARCHIVE_MATCHES_CATALOG,
     EVERY_NODE_ACCEPTS_AFTER_FAULTS;
 
     void check(Simulation simulation, boolean holds, Supplier<String> detail) {

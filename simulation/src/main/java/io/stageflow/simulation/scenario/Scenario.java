@@ -36,6 +36,7 @@ public final class Scenario {
     private final List<FaultInjector.Fault> faults;
     private final ApplicationUpgrade upgrade;
     private final boolean hasUpgrade;
+    private final Optional<ArchiveChecks> archive;
 
     /** {@code trace} receives one line for each fault, restart and administrative command. */
     public Scenario(long seed, Consumer<String> trace) {
@@ -58,6 +59,7 @@ public final class Scenario {
         if (seed % 11 >= 4 && seed % 11 <= 6) {
             cluster.erasurePeriod = Optional.of(Duration.ofSeconds(30));
         }
+        archive = seed % 11 == 5 || seed % 11 == 6 ? Optional.of(new ArchiveChecks(cluster, seed)) : Optional.empty();
     }
 
     /**
@@ -100,6 +102,7 @@ public final class Scenario {
         simulation.advanceTime(faultPhaseDuration);
         cluster.traceEvent("all faults end");
         workload.stop();
+        archive.ifPresent(ArchiveChecks::endFaults);
         int faultCount = injector.stop();
         awaitLiveness(
                 Invariant.I11_EVERY_MEMBER_CATCHES_UP,
@@ -115,6 +118,7 @@ public final class Scenario {
                 _ -> awaitLiveness(Invariant.EVERY_SPLIT_ENDS, cluster::listMovedResults));
         checkReclamation();
         cluster.erasurePeriod.ifPresent(_ -> checkOtherCopies());
+        archive.ifPresent(this::checkArchive);
         checkBodies();
         long acknowledgedCount = history.listOperations().stream()
                 .filter(operation -> operation.state == Operation.State.ACKNOWLEDGED)
@@ -159,6 +163,12 @@ public final class Scenario {
                         .flatMap(machine -> history.findBodies(machine.getDisk().readFiles("log")).stream())
                         .filter(Operation::isUnreferenced)
                         .toList());
+    }
+
+    private void checkArchive(ArchiveChecks checks) {
+        awaitLiveness(Invariant.REFERENCED_BODY_ARCHIVED, checks::listUnarchivedOperations);
+        awaitLiveness(Invariant.RELEASED_BODY_ERASED_FROM_ARCHIVE, checks::listUnerasedOperations);
+        awaitLiveness(Invariant.ARCHIVE_MATCHES_CATALOG, checks::verifyArchive);
     }
 
     private void checkAcceptance() {

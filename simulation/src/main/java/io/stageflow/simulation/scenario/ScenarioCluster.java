@@ -1,6 +1,7 @@
 package io.stageflow.simulation.scenario;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.archive.ArchiveSettings;
 import io.stageflow.cluster.delivery.DeliveryForwarder;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
@@ -53,6 +54,7 @@ final class ScenarioCluster {
     OptionalInt minPartitionsPerNode = OptionalInt.empty();
 
     Optional<Duration> erasurePeriod = Optional.empty();
+    Optional<ArchiveSettings> archiveSettings = Optional.empty();
 
     private final SplittableRandom random;
     private final Consumer<String> trace;
@@ -243,6 +245,7 @@ final class ScenarioCluster {
         minPartitionsPerNode.ifPresent(node.getAdministration()::setMinPartitionsPerNode);
         node.getDeliveryForwarder().setMinRelayNodeCount(minRelayNodeCount);
         node.getAdministration().setDemotionDelay(demotionDelay);
+        archiveSettings.ifPresent(node::enableArchive);
         node.start();
         return new Client((SimulatedProcess) environment, node, history);
     }

@@ -3,6 +3,7 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.archive.ArchiveSettings;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.graph.Admission;
@@ -35,6 +36,9 @@ final class LogCluster {
     /** The node that takes queries, commands and reads. */
     int clientNodeId;
 
+    /** For the processes that start from now on. */
+    Optional<ArchiveSettings> archiveSettings = Optional.empty();
+
     private final List<byte[]> bodies = new ArrayList<>();
 
     /** The map with which joined nodes start. */
@@ -47,6 +51,7 @@ final class LogCluster {
         machines = new SimulatedCluster<>(seed, nodeCount, environment -> {
             ClusterNode<Integer> node = new ClusterNode<>(
                     environment, environment.getNodeId() < nodeCount ? map : startMap, ReferenceStage.createGraph());
+            archiveSettings.ifPresent(node::enableArchive);
             node.start();
             return node;
         });

@@ -15,13 +15,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The copies of one record on all pairs, as their batch headers describe them. */
-final class CopyGroup {
-    final MessageId messageId;
-    final boolean hasInput;
+public final class CopyGroup {
+    public final MessageId messageId;
+    public final boolean hasInput;
 
     private final Set<RecordLocation> liveLocations = new LinkedHashSet<>();
+    private List<RecordLocation> discardedLocations = List.of();
+    private int sizeBytes;
     private RecordReleases releases = RecordReleases.getDefaultInstance();
 
     CopyGroup(MessageId messageId, boolean hasInput) {
@@ -32,6 +35,10 @@ final class CopyGroup {
     void addCopy(RecordLocation location, BatchHeader batch, int index) {
         if (!Releases.isDead(batch, index)) {
             liveLocations.add(location);
+            sizeBytes = Math.max(sizeBytes, batch.getRecordSizes(index));
+        } else if (Releases.isOnlyDiscarded(batch, index)) {
+            discardedLocations = Stream.concat(discardedLocations.stream(), Stream.of(location))
+                    .toList();
         }
         if (batch.containsReleases(index)) {
             // A discard concerns one location.
@@ -44,15 +51,24 @@ final class CopyGroup {
     }
 
     /** Returns what the keys have released, at any location. */
-    RecordReleases getReleases() {
+    public RecordReleases getReleases() {
         return releases;
     }
 
-    List<RecordLocation> listLiveLocations() {
+    public List<RecordLocation> listLiveLocations() {
         return List.copyOf(liveLocations);
     }
 
-    boolean isLive() {
+    /** Returns the stored size of a live record. */
+    public int getSizeBytes() {
+        return sizeBytes;
+    }
+
+    public boolean isDiscardedAt(RecordLocation location) {
+        return discardedLocations.contains(location);
+    }
+
+    public boolean isLive() {
         return !releases.getIsReleased() && !liveLocations.isEmpty();
     }
 
@@ -64,12 +80,16 @@ final class CopyGroup {
 
     /** Returns nothing if no live copy is readable. Only {@code BodyReader.WHOLE_BODY} gives the keys. */
     CompletableFuture<Optional<RecordHeader>> readHeader(CopyFinder copyFinder, int prefixBytes) {
+        return readRecord(copyFinder, prefixBytes).thenApply(record -> record.map(RecordCodec::decodeHeader));
+    }
+
+    CompletableFuture<Optional<byte[]>> readRecord(CopyFinder copyFinder, int prefixBytes) {
         if (liveLocations.isEmpty()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         return copyFinder
                 .readAnyCopy(listLiveLocations(), prefixBytes, Priority.REPAIR)
-                .thenApply(copy -> Optional.of(RecordCodec.decodeHeader(copy.record())))
+                .thenApply(copy -> Optional.of(copy.record()))
                 .exceptionallyCompose(failure -> BodyUnreadableException.isUnreadableOrLost(failure)
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure));

@@ -10,9 +10,7 @@ import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReference;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -91,17 +89,11 @@ public final class CopySweeper {
         return inventory
                 .listStreams()
                 .thenAccept(streams -> streams.stream()
-                        .filter(this::isAssignedHere)
+                        .filter(stream -> StoredStream.isAssignedTo(
+                                context.getNodeId(), stream.streamId.nodeId(), stream.listingNodeIds))
                         .collect(Collectors.groupingBy(
                                 stream -> stream.streamId.nodeId(), TreeMap::new, Collectors.toList()))
                         .forEach(this::addWriter));
-    }
-
-    private boolean isAssignedHere(StoredStream stream) {
-        int writerNodeId = stream.streamId.nodeId();
-        return stream.listingNodeIds.stream()
-                .min(Comparator.comparingLong(nodeId -> Integer.toUnsignedLong(nodeId - writerNodeId)))
-                .equals(Optional.of(context.getNodeId()));
     }
 
     private void addWriter(int writerNodeId, List<StoredStream> streams) {

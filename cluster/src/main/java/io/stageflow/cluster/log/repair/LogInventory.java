@@ -111,6 +111,10 @@ public final class LogInventory {
                     found.values().forEach(inventory -> checkMapEpoch(mapEpoch, inventory.getMapEpoch()));
                     Map<StreamId, StoredStream> streams = new TreeMap<>();
                     List<Integer> listingNodeIds = List.copyOf(found.keySet());
+                    List<Integer> archivingNodeIds = found.entrySet().stream()
+                            .filter(entry -> entry.getValue().getHasArchive())
+                            .map(Map.Entry::getKey)
+                            .toList();
                     found.values()
                             .forEach(inventory -> Stream.concat(
                                             inventory.getStoredStreamsList().stream(),
@@ -121,6 +125,7 @@ public final class LogInventory {
                                         stream.hasLostPair |= state.getHasLostPair();
                                         stream.isClosed |= state.getIsClosed();
                                         stream.listingNodeIds = listingNodeIds;
+                                        stream.archivingNodeIds = archivingNodeIds;
                                         stream.finished.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
                                         stream.deliverable.addAll(stream.finished);
                                         stream.allowsGaps |= state.getHasLostPair();

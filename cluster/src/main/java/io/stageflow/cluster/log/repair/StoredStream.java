@@ -3,7 +3,9 @@ package io.stageflow.cluster.log.repair;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** A stream with stored records, and a cursor over them. */
 public final class StoredStream {
@@ -28,8 +30,18 @@ public final class StoredStream {
     /** The nodes with data that answered when the streams were listed. */
     List<Integer> listingNodeIds = List.of();
 
+    /** Those of them that have an archive. */
+    List<Integer> archivingNodeIds = List.of();
+
     StoredStream(StreamId streamId) {
         this.streamId = streamId;
+    }
+
+    /** Whether {@code nodeId} is the first of {@code candidateIds} in the cyclic order from {@code writerNodeId} on. */
+    static boolean isAssignedTo(int nodeId, int writerNodeId, List<Integer> candidateIds) {
+        return candidateIds.stream()
+                .min(Comparator.comparingLong(listedId -> Integer.toUnsignedLong(listedId - writerNodeId)))
+                .equals(Optional.of(nodeId));
     }
 
     /** Moves the cursor past {@code window}. */

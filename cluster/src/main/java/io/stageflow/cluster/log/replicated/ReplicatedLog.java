@@ -9,6 +9,7 @@ import io.stageflow.cluster.log.BodyShares;
 import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.MessageLog;
+import io.stageflow.cluster.log.RecordArchive;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.log.RecordLocation;
@@ -21,6 +22,7 @@ import io.stageflow.cluster.log.append.StreamWriter;
 import io.stageflow.cluster.log.proto.InventoryResponse;
 import io.stageflow.cluster.log.proto.LogHeartbeat;
 import io.stageflow.cluster.log.proto.RecordHeader;
+import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.cluster.log.read.ChunkedBody;
 import io.stageflow.cluster.log.read.CopyFinder;
@@ -29,6 +31,7 @@ import io.stageflow.cluster.log.read.ReplicaSelector;
 import io.stageflow.cluster.log.read.StoredBody;
 import io.stageflow.cluster.log.reclaim.ReleaseReceiver;
 import io.stageflow.cluster.log.reclaim.ReleaseSender;
+import io.stageflow.cluster.log.repair.CopyLister;
 import io.stageflow.cluster.log.repair.CopySweeper;
 import io.stageflow.cluster.log.repair.LogInventory;
 import io.stageflow.cluster.log.repair.LogMaintenance;
@@ -78,6 +81,7 @@ public final class ReplicatedLog implements MessageLog {
     private final LogMaintenance maintenance;
     private final ReleaseSender releases;
     private @Nullable StreamWriter writer;
+    private @Nullable ArchiveTier archiveTier;
 
     public ReplicatedLog(NodeEnvironment environment, Rpc rpc, Membership membership) {
         LogStore store = new LogStore(environment);
@@ -124,6 +128,17 @@ public final class ReplicatedLog implements MessageLog {
     /** See {@link CopySweeper}. */
     public void startCopySweeps(BiFunction<BodyReference, String, CompletableFuture<?>> unappliedReleaser) {
         new CopySweeper(context, getInventory(), copyFinder, releases, unappliedReleaser).start();
+    }
+
+    /** From now on, {@code archive} gets every release, and the reads that no node can answer. */
+    public void setArchive(RecordArchive archive) {
+        archiveTier = new ArchiveTier(archive);
+    }
+
+    /** Asks all nodes for their streams. */
+    public CompletableFuture<CopyLister> listStreams() {
+        LogInventory inventory = getInventory();
+        return inventory.listStreams().thenApply(streams -> new CopyLister(context, inventory, copyFinder, streams));
     }
 
     public LogInventory getInventory() {
@@ -262,14 +277,14 @@ public final class ReplicatedLog implements MessageLog {
 
     @Override
     public CompletableFuture<Void> releaseBody(BodyReference reference, String key) {
-        return releases.sendRelease(
-                        RecordLocation.decode(reference.encoded()), BodyShares.createRelease(reference, key))
-                .thenAccept(isStored -> {
-                    if (!isStored) {
-                        throw new UnavailableException(
-                                "a replica has not stored the release of reference=" + reference);
-                    }
-                });
+        RecordLocation location = RecordLocation.decode(reference.encoded());
+        RecordReleases release = BodyShares.createRelease(reference, key);
+        CompletableFuture<Void> stored = releases.sendRelease(location, release).thenAccept(isStored -> {
+            if (!isStored) {
+                throw new UnavailableException("a replica has not stored the release of reference=" + reference);
+            }
+        });
+        return archiveTier == null ? stored : archiveTier.forwardRelease(location.messageId(), release, stored);
     }
 
     @Override
@@ -365,9 +380,13 @@ public final class ReplicatedLog implements MessageLog {
 
     private CompletableFuture<byte[]> readRecord(BodyReference reference, int prefixBytes, Priority priority) {
         return CompletableFuture.supplyAsync(
-                        () -> copyFinder
-                                .readAnyCopy(List.of(RecordLocation.decode(reference.encoded())), prefixBytes, priority)
-                                .thenApply(CopyFinder.Copy::record),
+                        () -> {
+                            RecordLocation location = RecordLocation.decode(reference.encoded());
+                            CompletableFuture<byte[]> record = copyFinder
+                                    .readAnyCopy(List.of(location), prefixBytes, priority)
+                                    .thenApply(CopyFinder.Copy::record);
+                            return archiveTier == null ? record : archiveTier.recoverRead(location.messageId(), record);
+                        },
                         context.environment().getEventLoop())
                 .thenCompose(Function.identity());
     }
@@ -388,6 +407,7 @@ public final class ReplicatedLog implements MessageLog {
                             .setSettledEpoch(last.streamId().epoch())
                             .setSettledSequence(last.sequence())
                             .addAllRepairedCopysetIds(repairedCopysetIds)
+                            .setHasArchive(archiveTier != null)
                             .setMapEpoch(context.getMap().epoch())
                             .setIsDurable(last.streamId().equals(getCurrentStream()));
                     // A replay must also report the streams of which no record is left.

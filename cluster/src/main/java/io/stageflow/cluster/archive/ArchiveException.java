@@ -1,0 +1,27 @@
+package io.stageflow.cluster.archive;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A failure of the archive that an operator must resolve. */
+public final class ArchiveException extends IOException {
+    /** The label of the gauge {@code archive_failing}. */
+    public enum Reason {
+        /** The store does not answer in time, or answers with an error. */
+        STORE_UNAVAILABLE,
+        /** The store refuses the credentials or the operation. */
+        ACCESS_DENIED,
+        /** The bucket or directory does not exist, or is not the one that the cluster has archived to. */
+        WRONG_STORE,
+        /** The bucket keeps deleted objects, and with them the keys of erased records. */
+        BUCKET_VERSIONED,
+        DAMAGED_OBJECT
+    }
+
+    public final Reason reason;
+
+    public ArchiveException(Reason reason, String message, @Nullable Throwable cause) {
+        super(message, cause);
+        this.reason = reason;
+    }
+}

@@ -1,0 +1,234 @@
+package io.stageflow.cluster.archive;
+
+import io.stageflow.cluster.archive.format.BlockId;
+import io.stageflow.cluster.archive.format.DamagedObjectException;
+import io.stageflow.cluster.archive.format.ObjectName;
+import io.stageflow.cluster.archive.format.RecordCipher;
+import io.stageflow.cluster.archive.format.Slot;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.ReadResult;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.scheduler.TaskExecutor;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads archived records: a page of the index unless it is cached, and then the record's range of its pack. Owned by
+ * the event loop.
+ */
+final class ArchiveReader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveReader.class);
+    private static final int PAGE_SLOT_COUNT = 256;
+    private static final int MAX_CACHED_PAGE_COUNT = 1024;
+    private static final int THREAD_COUNT = 16;
+
+    /** Further reads fail at once, so that a slow store does not hold the memory of all clients. */
+    private static final int MAX_OUTSTANDING_READ_COUNT = 1024;
+
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(2);
+
+    /** A cached page keeps the keys of records that were erased since. */
+    private static final Duration MAX_PAGE_AGE = Duration.ofMinutes(1);
+
+    /** Where an attempt gets its page of the index. Each attempt but the last may find a replaced index. */
+    private enum PageSource {
+        CACHE,
+        CATALOG,
+        /** A catalog that has lost commits names a deleted index. */
+        LISTING
+    }
+
+    private record PageId(BlockId block, int firstSlotIndex) {}
+
+    /**
+     * @param slots the encoded slots that the index has in this page
+     * @param indexName null if the block has no index
+     * @param isCommitted whether the catalog has named the index. A listed one may be older, and lack records
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Pages are never compared.
+    private record Page(byte[] slots, ObjectName.@Nullable Index indexName, boolean isCommitted) {}
+
+    private record CachedPage(CompletableFuture<Page> page, long loadNanos) {}
+
+    private final NodeEnvironment environment;
+    private final Catalog catalog;
+    private final ArchiveObjects objects;
+    private final TaskExecutor executor;
+    private final LinkedHashMap<PageId, CachedPage> pages = new LinkedHashMap<>();
+    private final long maxPageCount;
+    private int outstandingCount;
+    private long readCount;
+    private long damagedCount;
+
+    ArchiveReader(ArchiveContext context) {
+        environment = context.environment();
+        catalog = context.catalog();
+        objects = context.objects();
+        executor = environment.createBlockingExecutor("archive-read", THREAD_COUNT);
+        maxPageCount = Math.clamp(
+                environment.getMemoryBudgetBytes() / 100 / (PAGE_SLOT_COUNT * Slot.SIZE_BYTES),
+                1,
+                MAX_CACHED_PAGE_COUNT);
+        Metrics metrics = environment.getMetrics();
+        metrics.registerCounter("archive_reads", "Records that were read from the archive", () -> (double) readCount);
+        metrics.registerCounter(
+                "archive_damaged_reads", "Reads that found a missing or damaged object", () -> (double) damagedCount);
+    }
+
+    /** See {@link RecordArchive#readRecord}. */
+    CompletableFuture<ReadResult> readRecord(MessageId messageId) {
+        if (outstandingCount == MAX_OUTSTANDING_READ_COUNT) {
+            return CompletableFuture.failedFuture(
+                    new UnavailableException("the archive has outstandingCount=" + outstandingCount + " reads"));
+        }
+        outstandingCount++;
+        return readRecord(messageId, PageSource.CACHE).whenComplete((_, _) -> outstandingCount--);
+    }
+
+    private CompletableFuture<ReadResult> readRecord(MessageId messageId, PageSource source) {
+        BlockId block = BlockId.fromMessageId(messageId);
+        int slotIndex = (int) (messageId.sequence() - block.getStartSequence());
+        PageId pageId = new PageId(block, slotIndex - slotIndex % PAGE_SLOT_COUNT);
+        CachedPage shared = source == PageSource.CACHE ? findCachedPage(pageId) : null;
+        CachedPage used = shared != null ? shared : addPage(pageId, source);
+        return used.page()
+                .thenCompose(page -> readSlot(messageId, page, slotIndex))
+                .thenCompose(result -> {
+                    if (result != ReadResult.Absence.MISSING) {
+                        return CompletableFuture.completedFuture(result);
+                    }
+                    pages.remove(pageId, used);
+                    if (shared != null) {
+                        return readRecord(messageId, PageSource.CATALOG);
+                    }
+                    if (used.page().resultNow().isCommitted()) {
+                        return CompletableFuture.completedFuture(result);
+                    }
+                    return source == PageSource.LISTING
+                            ? CompletableFuture.completedFuture(ReadResult.Absence.UNREADABLE)
+                            : CompletableFuture.failedFuture(new UnavailableException("no node returns messageId="
+                                    + messageId + ", and the archive's catalog does not answer"));
+                })
+                .exceptionallyCompose(failure -> {
+                    pages.remove(pageId, used);
+                    Throwable cause = Futures.unwrapFailure(failure);
+                    return cause instanceof DamagedObjectException && source != PageSource.LISTING
+                            ? readRecord(
+                                    messageId, source == PageSource.CACHE ? PageSource.CATALOG : PageSource.LISTING)
+                            : convertFailure(messageId, cause);
+                });
+    }
+
+    private CompletableFuture<ReadResult> convertFailure(MessageId messageId, Throwable cause) {
+        if (cause instanceof DamagedObjectException) {
+            if (Long.bitCount(++damagedCount) == 1) {
+                LOGGER.error("Cannot read messageId={} from the archive: {}", messageId, cause.getMessage());
+            }
+            return CompletableFuture.completedFuture(ReadResult.Absence.UNREADABLE);
+        }
+        return CompletableFuture.failedFuture(
+                cause instanceof IOException
+                        ? new UnavailableException("the archive cannot return messageId=" + messageId + ": "
+                                + Archiver.describeFailure(cause))
+                        : cause);
+    }
+
+    private CompletableFuture<ReadResult> readSlot(MessageId messageId, Page page, int slotIndex) {
+        ObjectName.Index indexName = page.indexName();
+        if (indexName == null || slotIndex >= indexName.slotCount()) {
+            return CompletableFuture.completedFuture(ReadResult.Absence.MISSING);
+        }
+        BlockId block = BlockId.fromMessageId(messageId);
+        return switch (Slot.decodeSlot(messageId, page.slots(), slotIndex % PAGE_SLOT_COUNT * Slot.SIZE_BYTES)
+                .orElse(null)) {
+            case null ->
+                CompletableFuture.failedFuture(new DamagedObjectException(block, indexName, /* isMissing= */ false));
+            case Slot.Empty.NOT_ARCHIVED -> CompletableFuture.completedFuture(ReadResult.Absence.MISSING);
+            case Slot.Empty.ERASED -> CompletableFuture.completedFuture(ReadResult.Absence.RECLAIMED);
+            case Slot.Stored slot ->
+                executor.submit(
+                                Priority.INTERACTIVE,
+                                () -> new RecordCipher()
+                                        .decryptRecord(
+                                                messageId,
+                                                slot,
+                                                objects.readRange(block, slot.pack(), slot.offset(), slot.sizeBytes()),
+                                                0)
+                                        .orElseThrow(() ->
+                                                new DamagedObjectException(block, slot.pack(), /* isMissing= */ false)))
+                        .thenApply(record -> {
+                            readCount++;
+                            return new ReadResult.Intact(record);
+                        });
+        };
+    }
+
+    /** The result may still be loading, so that concurrent reads of one page share its request. */
+    private @Nullable CachedPage findCachedPage(PageId pageId) {
+        CachedPage cached = pages.get(pageId);
+        return cached != null && environment.getEventLoop().getNanoTime() - cached.loadNanos() <= MAX_PAGE_AGE.toNanos()
+                ? cached
+                : null;
+    }
+
+    private CachedPage addPage(PageId pageId, PageSource source) {
+        CachedPage added = new CachedPage(
+                source == PageSource.LISTING ? loadListedPage(pageId) : loadCommittedPage(pageId),
+                environment.getEventLoop().getNanoTime());
+        pages.putLast(pageId, added);
+        if (pages.size() > maxPageCount) {
+            pages.pollFirstEntry();
+        }
+        return added;
+    }
+
+    private CompletableFuture<Page> loadCommittedPage(PageId pageId) {
+        return catalog.readBlockRow(pageId.block(), CATALOG_TIMEOUT)
+                .thenCompose(row -> loadPage(pageId, Catalog.findIndexName(row), /* isCommitted= */ true))
+                // One partition's outage would otherwise affect the old records of every key.
+                .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof UnavailableException
+                        ? loadListedPage(pageId)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Page> loadListedPage(PageId pageId) {
+        return listNewestIndex(pageId.block()).thenCompose(name -> loadPage(pageId, name, /* isCommitted= */ false));
+    }
+
+    private CompletableFuture<Page> loadPage(PageId pageId, Optional<ObjectName.Index> name, boolean isCommitted) {
+        int slotCount =
+                Math.min(PAGE_SLOT_COUNT, name.map(ObjectName.Index::slotCount).orElse(0) - pageId.firstSlotIndex());
+        if (slotCount <= 0) {
+            return CompletableFuture.completedFuture(new Page(new byte[0], name.orElse(null), isCommitted));
+        }
+        return executor.submit(
+                Priority.INTERACTIVE,
+                () -> new Page(
+                        objects.readRange(
+                                pageId.block(),
+                                name.orElseThrow(),
+                                Slot.getOffset(pageId.firstSlotIndex()),
+                                slotCount * Slot.SIZE_BYTES),
+                        name.orElseThrow(),
+                        isCommitted));
+    }
+
+    private CompletableFuture<Optional<ObjectName.Index>> listNewestIndex(BlockId block) {
+        return executor.submit(
+                Priority.INTERACTIVE,
+                () -> objects.listObjects(block).stream()
+                        .filter(ObjectName.Index.class::isInstance)
+                        .map(ObjectName.Index.class::cast)
+                        .findFirst());
+    }
+}

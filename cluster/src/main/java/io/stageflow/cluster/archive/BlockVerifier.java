@@ -1,0 +1,175 @@
+package io.stageflow.cluster.archive;
+
+import io.stageflow.cluster.archive.format.BlockId;
+import io.stageflow.cluster.archive.format.BlockIndex;
+import io.stageflow.cluster.archive.format.DamagedObjectException;
+import io.stageflow.cluster.archive.format.ObjectFrame;
+import io.stageflow.cluster.archive.format.ObjectName;
+import io.stageflow.cluster.archive.format.RecordCipher;
+import io.stageflow.cluster.archive.format.Slot;
+import io.stageflow.cluster.archive.proto.BlockRow;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordCodec;
+import io.stageflow.cluster.log.repair.CopyGroup;
+import io.stageflow.cluster.log.repair.CopyLister;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads every object of one block, and compares it with the catalog and with the nodes' copies. It changes nothing.
+ * Owned by the event loop.
+ */
+final class BlockVerifier {
+    private final ArchiveContext context;
+    private final CopyLister lister;
+    private final BlockId block;
+    private final long archivedEndSequence;
+    private final Set<ObjectName.Pack> damagedPacks = new HashSet<>();
+    private final List<String> problems = new ArrayList<>();
+    private int packCount;
+    private int intactCount;
+    private int comparedCount;
+    private int releasedCount;
+
+    BlockVerifier(ArchiveContext context, CopyLister lister, BlockId block, long archivedEndSequence) {
+        this.context = context;
+        this.lister = lister;
+        this.block = block;
+        this.archivedEndSequence = archivedEndSequence;
+    }
+
+    /** Valid once {@link #verifyBlock} has completed. */
+    Set<ObjectName.Pack> getDamagedPacks() {
+        return damagedPacks;
+    }
+
+    /** Fails with {@link UnavailableException} if an update of the block may have caused a finding. */
+    CompletableFuture<Archive.Verification> verifyBlock() {
+        return context.catalog()
+                .readBlockRow(block, Catalog.TIMEOUT)
+                .thenCompose(row -> context.runBlocking(() -> readIndex(row))
+                        .thenCompose(index -> index.isEmpty()
+                                ? CompletableFuture.completedFuture(null)
+                                : lister.listCopies(block.streamId(), block.getStartSequence(), block.getEndSequence())
+                                        .thenCompose(listing -> compareCopies(index.get(), listing.records())))
+                        .thenCompose(_ -> problems.isEmpty()
+                                ? CompletableFuture.completedFuture(null)
+                                : context.catalog().requireBlockRow(block, row)))
+                .thenApply(_ -> new Archive.Verification(
+                        packCount, intactCount, intactCount - comparedCount - releasedCount, releasedCount, problems));
+    }
+
+    private Optional<BlockIndex> readIndex(BlockRow row) throws IOException {
+        Optional<ObjectName.Index> name = Catalog.findIndexName(row);
+        try {
+            return Optional.of(
+                    name.isEmpty() ? new BlockIndex(block) : context.objects().readIndex(block, name.get()));
+        } catch (DamagedObjectException damage) {
+            problems.add(String.valueOf(damage.getMessage()));
+            return Optional.empty();
+        }
+    }
+
+    private CompletableFuture<Void> compareCopies(BlockIndex index, List<CopyGroup> records) {
+        Map<Long, CopyGroup> copies = new HashMap<>();
+        records.forEach(record -> copies.put(record.messageId.sequence(), record));
+        List<CopyGroup> unarchived = records.stream()
+                .filter(record -> record.isLive()
+                        && record.messageId.sequence() < archivedEndSequence
+                        && index.getSlot(record.messageId.sequence()) == Slot.Empty.NOT_ARCHIVED)
+                .toList();
+        return reportUnarchivedRecords(unarchived)
+                .thenCompose(_ -> Futures.runSequentially(
+                        context.environment(),
+                        List.copyOf(index.groupEntriesByPack().entrySet()),
+                        pack -> context.runBlocking(() -> readPack(pack.getKey()))
+                                .thenCompose(object -> object.isEmpty()
+                                        ? CompletableFuture.completedFuture(null)
+                                        : comparePack(pack.getKey(), object.get(), pack.getValue(), copies))));
+    }
+
+    /**
+     * A record without a readable copy cannot be archived. If a key refers to it, the search for lost items lists it.
+     */
+    private CompletableFuture<Void> reportUnarchivedRecords(List<CopyGroup> records) {
+        List<MessageId> readableIds = new ArrayList<>();
+        return context.readCopies(lister, records, (copy, _) -> readableIds.add(copy.messageId))
+                .thenRun(() -> {
+                    if (!readableIds.isEmpty()) {
+                        problems.add("block=%s lacks %d records that the nodes have, the first with id=%s"
+                                .formatted(block.getPath(), readableIds.size(), readableIds.getFirst()));
+                    }
+                });
+    }
+
+    private Optional<byte[]> readPack(ObjectName.Pack name) throws IOException {
+        packCount++;
+        try {
+            byte[] object = context.objects().readObject(block, name);
+            if (!ObjectFrame.isIntact(object)) {
+                reportDamage(name, /* isMissing= */ false);
+            }
+            return Optional.of(object);
+        } catch (DamagedObjectException _) {
+            reportDamage(name, /* isMissing= */ true);
+            return Optional.empty();
+        }
+    }
+
+    private CompletableFuture<Void> comparePack(
+            ObjectName.Pack name, byte[] object, List<BlockIndex.Entry> entries, Map<Long, CopyGroup> copies) {
+        RecordCipher cipher = new RecordCipher();
+        Map<Long, Slot.Stored> slots = new HashMap<>();
+        return context.runBlocking(() -> {
+                    List<CopyGroup> liveCopies = new ArrayList<>();
+                    for (BlockIndex.Entry entry : entries) {
+                        MessageId messageId = block.getMessageId(entry.getSequence());
+                        CopyGroup copy = copies.get(entry.getSequence());
+                        if (cipher.decryptRecord(
+                                        messageId,
+                                        entry.slot(),
+                                        object,
+                                        entry.slot().offset())
+                                .filter(record -> RecordCodec.isIntact(messageId, record))
+                                .isEmpty()) {
+                            reportDamage(name, /* isMissing= */ false);
+                            continue;
+                        }
+                        intactCount++;
+                        if (copy != null && copy.isLive()) {
+                            slots.put(entry.getSequence(), entry.slot());
+                            liveCopies.add(copy);
+                        } else if (copy != null && copy.getReleases().getIsReleased()) {
+                            releasedCount++;
+                        }
+                    }
+                    return liveCopies;
+                })
+                .thenCompose(liveCopies -> context.readCopies(lister, liveCopies, (copy, record) -> {
+                    Slot.Stored slot = Objects.requireNonNull(slots.get(copy.messageId.sequence()));
+                    comparedCount++;
+                    if (!Arrays.equals(
+                            record,
+                            cipher.decryptRecord(copy.messageId, slot, object, slot.offset())
+                                    .orElseThrow())) {
+                        reportDamage(name, /* isMissing= */ false);
+                    }
+                }));
+    }
+
+    private void reportDamage(ObjectName.Pack name, boolean isMissing) {
+        if (damagedPacks.add(name)) {
+            problems.add(String.valueOf(new DamagedObjectException(block, name, isMissing).getMessage()));
+        }
+    }
+}

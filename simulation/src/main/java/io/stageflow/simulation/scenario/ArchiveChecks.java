@@ -1,0 +1,107 @@
+package io.stageflow.simulation.scenario;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.archive.Archive;
+import io.stageflow.cluster.archive.ArchiveSettings;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordCodec;
+import io.stageflow.cluster.log.RecordContent;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.simulation.SimulatedBlobStore;
+import io.stageflow.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The archive of a scenario: its store, and what must hold of it once the faults have ended. */
+final class ArchiveChecks {
+    private static final Duration MIN_AGE = Duration.ofSeconds(2);
+    private static final double FAULT_PROBABILITY = 0.04;
+
+    private final ScenarioCluster cluster;
+    private final SimulatedBlobStore store;
+
+    /** Precedes the start of the nodes. */
+    ArchiveChecks(ScenarioCluster cluster, long seed) {
+        this.cluster = cluster;
+        store = new SimulatedBlobStore(cluster.simulation, seed);
+        store.setFaultProbability(FAULT_PROBABILITY);
+        cluster.archiveSettings = Optional.of(new ArchiveSettings(store, MIN_AGE));
+    }
+
+    void endFaults() {
+        store.setFaultProbability(0);
+    }
+
+    /** Returns the operations to which a key refers, and whose body the store alone does not yield. */
+    List<Operation> listUnarchivedOperations() {
+        Map<MessageId, byte[]> records = store.decryptRecords();
+        return cluster.history.listOperations().stream()
+                .filter(operation -> operation.kind != Operation.Kind.RELEASE
+                        && operation.releasingKeys.size() < operation.referencesByKey.size())
+                .filter(operation -> !Arrays.equals(
+                        operation.body,
+                        assembleBody(
+                                        records,
+                                        operation
+                                                .referencesByKey
+                                                .values()
+                                                .iterator()
+                                                .next())
+                                .toByteArray()))
+                .toList();
+    }
+
+    /** Returns the operations to which no key refers, and whose body some index still decrypts. */
+    List<Operation> listUnerasedOperations() {
+        return store.decryptRecords().values().stream()
+                .flatMap(record -> cluster.history.findBodies(record).stream())
+                .filter(Operation::isUnreferenced)
+                .toList();
+    }
+
+    /** Runs the production verification of every block, and returns its findings or its failure. */
+    List<String> verifyArchive() {
+        SimulatedMachine<Client> machine = cluster.drawMachine();
+        List<String> problems = new ArrayList<>();
+        if (!machine.isRunning()) {
+            return List.of("nodeId=" + machine.getNodeId() + " is down");
+        }
+        NodeEnvironment environment = machine.getProcess();
+        Archive archive = machine.getNode().node.findArchive().orElseThrow();
+        CompletableFuture<Void> verified = CompletableFuture.completedFuture(false)
+                .thenComposeAsync(archive::startVerification, environment.getEventLoop())
+                .thenCompose(nodeIds -> Futures.runSequentially(
+                        environment,
+                        nodeIds,
+                        nodeId -> archive.listBlocks(nodeId)
+                                .thenCompose(blocks -> Futures.runSequentially(
+                                        environment,
+                                        blocks,
+                                        block -> archive.verifyBlock(block, /* isRepair= */ false)
+                                                .thenAccept(found -> problems.addAll(found.problems()))))));
+        cluster.simulation.awaitResult(verified.exceptionally(failure -> {
+            problems.add(failure.toString());
+            return null;
+        }));
+        return problems;
+    }
+
+    private static ByteString assembleBody(Map<MessageId, byte[]> records, BodyReference reference) {
+        byte[] record = records.get(MessageId.fromReference(reference));
+        if (record == null) {
+            return ByteString.EMPTY;
+        }
+        RecordContent content = RecordCodec.decodeRecord(record);
+        return content.chunks().stream()
+                .map(chunk -> assembleBody(records, chunk))
+                .reduce(ByteString.EMPTY, ByteString::concat)
+                .concat(ByteString.copyFrom(content.tail()));
+    }
+}

@@ -1,0 +1,419 @@
+package io.stageflow.simulation.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.cluster.archive.Archive;
+import io.stageflow.cluster.archive.ArchiveSettings;
+import io.stageflow.cluster.archive.format.BlockId;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.keyed.proto.CatalogRow;
+import io.stageflow.cluster.keyed.proto.CatalogUpdate;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordContent;
+import io.stageflow.cluster.log.RecordLostException;
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyUnreadableException;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.simulation.SimulatedBlobStore;
+import io.stageflow.simulation.SimulatedMachine;
+import io.stageflow.simulation.log.ReferenceStage.Element;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ArchiveTest {
+    private static final Duration MIN_AGE = Duration.ofSeconds(8);
+    private static final Duration ERASURE_PERIOD = Duration.ofSeconds(48);
+    private static final int LARGE_BODY_SIZE_BYTES = 2 * Body.CHUNK_SIZE_BYTES + 7;
+
+    private final LogCluster cluster = new LogCluster(1, 3);
+    private final SimulatedBlobStore store = new SimulatedBlobStore(cluster.simulation, 1);
+
+    @BeforeEach
+    void enableArchive() {
+        cluster.archiveSettings = Optional.of(new ArchiveSettings(store, MIN_AGE));
+        cluster.machines.listMachines().forEach(machine -> machine.setErasurePeriod(ERASURE_PERIOD));
+        cluster.machines.listMachines().forEach(this::restartMachine);
+    }
+
+    @Test
+    void archivesTheRecordsOfAQuietNodeOnlyOnceTheyAreOldEnough() {
+        List<Element> elements = sendRequests("a", 3, 1000);
+
+        cluster.simulation.advanceTime(MIN_AGE.minusSeconds(1));
+        assertThat(store.decryptRecords()).isEmpty();
+
+        awaitArchived(elements);
+        assertThat(verifyArchive(false)).containsExactly(new Archive.Verification(countPacks(), 3, 0, 0, List.of()));
+        cluster.assertTwoCopies(elements);
+    }
+
+    @Test
+    void readsARecordThatNoNodeHasWithOneRequestOnceItsIndexIsCached() {
+        sendRequests("a", 2, 1000);
+        List<Element> elements = sendRequests("a", 1, LARGE_BODY_SIZE_BYTES);
+        awaitArchived(elements);
+        destroyNodeCopies();
+
+        cluster.assertReadable(elements);
+        double requestCount = cluster.machines.sumMetric("archive_requests");
+        cluster.assertReadable(elements.subList(0, 1));
+
+        assertThat(cluster.machines.sumMetric("archive_requests")).isEqualTo(requestCount + 1);
+        assertThat(cluster.<Boolean>runCall(
+                        node -> node.getLog().isBodyLost(elements.getLast().reference())))
+                .isFalse();
+        assertThat(verifyArchive(false).getFirst().archiveOnlyCount()).isEqualTo(5);
+    }
+
+    @Test
+    void aStoreThatIsDownFailsOnlyTheReadsThatNeedItAndRaisesTheAlert() {
+        List<Element> old = sendRequests("a", 1, 1000);
+        awaitArchived(old);
+        destroyNodeCopies();
+        store.setUnavailableNames(_ -> true);
+
+        List<Element> recent = sendRequests("b", 2, 1000);
+        cluster.assertReadable(recent);
+        assertThat(findReadFailure(old.getFirst())).isExactlyInstanceOf(UnavailableException.class);
+        cluster.waitUntil(() -> cluster.machines.sumMetric("archive_failing") == 3);
+        assertThat(cluster.machines.listRunningNodes())
+                .allMatch(node -> node.listProblems().isEmpty());
+
+        store.setUnavailableNames(_ -> false);
+        cluster.assertReadable(old);
+        awaitArchived(recent);
+        cluster.waitUntil(() -> cluster.machines.sumMetric("archive_failing") == 0);
+    }
+
+    @Test
+    void erasesARecordOnlyAfterItsLastKeyWithoutRewritingItsPack() {
+        cluster.sendRequests(0, List.of("a", "b"), 4, 1000);
+        List<Element> elements = cluster.awaitElements("a", 4);
+        awaitArchived(elements);
+        List<String> packNames = listObjects(".pack");
+
+        cluster.releaseElements("a", elements);
+        cluster.releaseElements("b", cluster.awaitElements("b", 4).subList(0, 1));
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(store.decryptRecords()).containsOnlyKeys(listMessageIds(elements.subList(1, 4)));
+        assertThat(listObjects(".pack")).isEqualTo(packNames);
+        assertThat(listObjects(".index")).hasSize(1);
+    }
+
+    @Test
+    void erasesAndCompactsRecordsAndChunksThatNoNodeHas() {
+        sendRequests("a", 1, LARGE_BODY_SIZE_BYTES);
+        List<Element> elements = sendRequests("a", 1, 1000);
+        awaitArchived(elements);
+        destroyNodeCopies();
+        cluster.assertReadable(elements);
+
+        cluster.releaseElements("a", elements.subList(0, 1));
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(store.decryptRecords()).containsOnlyKeys(listMessageIds(elements.subList(1, 2)));
+        assertThat(store.getContents().values()).allMatch(object -> object.length < 2000);
+        cluster.assertReadable(elements.subList(1, 2));
+    }
+
+    @Test
+    void erasesTheChunksOfAnUploadThatACrashInterrupted() {
+        cluster.uploadBody(0, cluster.machines.getNode(0).getSource().openSession(), LARGE_BODY_SIZE_BYTES);
+        cluster.waitUntil(() -> store.decryptRecords().size() == 2);
+
+        restartMachine(cluster.machines.getMachine(0));
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(store.decryptRecords()).isEmpty();
+    }
+
+    @Test
+    void anotherNodeArchivesAndErasesForANodeThatIsDown() {
+        List<Element> elements = sendRequests("a", 2, 1000);
+        cluster.releaseElements("a", elements.subList(0, 1));
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+        cluster.machines.getMachine(0).cutPower();
+        cluster.clientNodeId = 1;
+        awaitArchived(elements.subList(1, 2));
+
+        cluster.releaseElements("a", elements.subList(1, 2));
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(store.decryptRecords()).isEmpty();
+    }
+
+    @Test
+    void anotherNodeErasesForANodeWithoutAnArchive() {
+        List<Element> elements = sendRequests("a", 1, 1000);
+        awaitArchived(elements);
+        cluster.archiveSettings = Optional.empty();
+        restartMachine(cluster.machines.getMachine(0));
+
+        cluster.releaseElements("a", elements);
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(store.decryptRecords()).isEmpty();
+    }
+
+    @Test
+    void anObjectThatAlwaysFailsStopsNeitherTheArchivingNorTheErasureOfOtherBlocks() {
+        awaitArchived(sendRequests("a", 1, 1000));
+        restartMachine(cluster.machines.getMachine(0));
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+        store.setUnavailableNames(listObjects(".index").getFirst()::equals);
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        List<Element> elements = sendRequests("b", 1, 1000);
+        awaitArchived(elements);
+        cluster.releaseElements("b", elements);
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(store.decryptRecords())
+                .hasSize(1)
+                .doesNotContainKey(listMessageIds(elements).getFirst());
+        assertThat(cluster.machines.sumMetric("archive_failing")).isEqualTo(1);
+        assertThat(cluster.machines.getMachine(0).getProcess().sumMetric("archive_erasure_age_seconds"))
+                .isGreaterThan((double) ERASURE_PERIOD.toSeconds());
+    }
+
+    /** Archiving takes 5 requests, so each crash of it is tried at least twice. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void survivesACrashBeforeEachRequest(int requestNumber) {
+        List<Element> elements = sendRequests("a", 3, 1000);
+        crashBeforeBlockRequest(1 + requestNumber % 5);
+        awaitArchived(elements);
+
+        cluster.releaseElements("a", elements.subList(0, 2));
+        AtomicBoolean hasCrashed = crashBeforeBlockRequest(requestNumber);
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(hasCrashed).isTrue();
+        assertThat(store.decryptRecords()).containsOnlyKeys(listMessageIds(elements.subList(2, 3)));
+        assertThat(verifyArchive(false)).containsExactly(new Archive.Verification(1, 1, 0, 0, List.of()));
+        assertThat(listObjects(".pack")).hasSize(1);
+        assertThat(listObjects(".index")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({".pack, true", ".pack, false", ".index, true", ".index, false"})
+    void reportsAndRepairsAnObject(String suffix, boolean isMissing) {
+        List<Element> elements = sendRequests("a", 3, 1000);
+        awaitArchived(elements);
+        String name = listObjects(suffix).getFirst();
+
+        damageObject(name, isMissing);
+
+        assertThat(verifyArchive(false).getFirst().problems())
+                .containsExactly("object=" + name.substring(17) + (isMissing ? " is missing" : " is damaged"));
+        if (isMissing) {
+            cluster.waitUntil(() -> cluster.machines.sumMetric("archive_failing") == 1);
+        }
+        assertThat(verifyArchive(true).getFirst().problems()).isEmpty();
+        cluster.waitUntil(() -> cluster.machines.sumMetric("archive_failing") == 0);
+        assertThat(store.getContents()).doesNotContainKey(name);
+        destroyNodeCopies();
+        cluster.assertReadable(elements);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".pack", ".index"})
+    void keepsADamagedObjectThatHasTheOnlyCopies(String suffix) {
+        List<Element> elements = sendRequests("a", 1, 1000);
+        awaitArchived(elements);
+        destroyNodeCopies();
+        String name = listObjects(suffix).getFirst();
+
+        damageObject(name, /* isMissing= */ false);
+
+        assertThat(findReadFailure(elements.getFirst())).isInstanceOf(BodyUnreadableException.class);
+        assertThat(verifyArchive(true).getFirst().problems()).isNotEmpty();
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+        damageObject(name, /* isMissing= */ false);
+        cluster.assertReadable(elements);
+    }
+
+    @Test
+    void readsWithoutTheCatalogButThenReportsNoRecordAsLost() {
+        List<Element> archived = sendRequests("a", 1, 1000);
+        awaitArchived(archived);
+        Element recent = sendRequests("a", 1, 1000).getLast();
+        destroyNodeCopies();
+        assertThat(findReadFailure(recent)).isInstanceOf(RecordLostException.class);
+
+        cluster.machines.getMachine(1).kill();
+        cluster.machines.getMachine(2).kill();
+
+        cluster.assertReadable(archived);
+        assertThat(findReadFailure(recent)).hasMessageContaining("catalog does not answer");
+    }
+
+    @Test
+    void refusesAnotherStore() {
+        awaitArchived(sendRequests("a", 1, 1000));
+        SimulatedBlobStore otherStore = new SimulatedBlobStore(cluster.simulation, 2);
+        cluster.archiveSettings = Optional.of(new ArchiveSettings(otherStore, MIN_AGE));
+        restartMachine(cluster.machines.getMachine(0));
+
+        sendRequests("a", 1, 1000);
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(otherStore.getContents()).isEmpty();
+        assertThat(cluster.machines
+                        .getNode(0)
+                        .findArchive()
+                        .orElseThrow()
+                        .getStatus()
+                        .problems())
+                .singleElement()
+                .asString()
+                .contains("not the one that this cluster has archived to");
+    }
+
+    @Test
+    void recoversACatalogThatWasRolledBack() {
+        List<Element> elements = sendRequests("a", 3, 1000);
+        awaitArchived(elements);
+        destroyNodeCopies();
+        String key = BlockId.fromMessageId(listMessageIds(elements).getFirst()).getPath();
+        CatalogRow oldRow = readCatalogRow(key);
+        cluster.releaseElements("a", elements.subList(0, 1));
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+        CatalogUpdate rollback = CatalogUpdate.newBuilder()
+                .setKey(key)
+                .setExpectedValue(readCatalogRow(key).getValue())
+                .setNewValue(oldRow.getValue())
+                .build();
+
+        assertThat(cluster.runCall(node -> node.getKeyedClient().updateCatalogRow(rollback))
+                        .getValue())
+                .isEqualTo(oldRow.getValue())
+                .isNotEqualTo(rollback.getExpectedValue());
+
+        cluster.assertReadable(elements.subList(1, 3));
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+        assertThat(verifyArchive(false).getFirst().problems()).isEmpty();
+        assertThat(store.decryptRecords()).containsOnlyKeys(listMessageIds(elements.subList(1, 3)));
+    }
+
+    @Test
+    void archivesAClosedStreamOfSeveralBlocksInFewRequests() {
+        int requestCount = BlockId.SEQUENCE_COUNT + 100;
+        cluster.runCall(node -> Futures.runSequentially(
+                cluster.machines.getMachine(0).getProcess(),
+                IntStream.range(0, requestCount)
+                        .boxed()
+                        .gather(Gatherers.windowFixed(256))
+                        .toList(),
+                batch -> Futures.awaitAll(batch.stream()
+                        .map(_ -> node.getLog()
+                                .append(new RecordContent(0, List.of("a"), null, List.of(), new byte[10]))
+                                .durable())
+                        .toList())));
+        restartMachine(cluster.machines.getMachine(0));
+
+        cluster.waitUntil(() -> cluster.machines.sumMetric("archive_records") == requestCount);
+
+        assertThat(listObjects(".pack")).hasSizeLessThanOrEqualTo(3);
+        assertThat(verifyArchive(false))
+                .extracting(Archive.Verification::recordCount)
+                .containsExactly(BlockId.SEQUENCE_COUNT - 1, 101);
+    }
+
+    private CatalogRow readCatalogRow(String key) {
+        return cluster.runCall(node -> node.getKeyedClient().readCatalogRow(key, false, Duration.ofSeconds(5)));
+    }
+
+    /** Returns all elements of {@code key}. */
+    private List<Element> sendRequests(String key, int requestCount, int sizeBytes) {
+        int elementCount = cluster.queryKey(key).elements().size() + requestCount;
+        cluster.sendRequests(0, List.of(key), requestCount, sizeBytes);
+        return cluster.awaitElements(key, elementCount);
+    }
+
+    private static List<MessageId> listMessageIds(List<Element> elements) {
+        return elements.stream()
+                .map(element -> MessageId.fromReference(element.reference()))
+                .toList();
+    }
+
+    private void awaitArchived(List<Element> elements) {
+        cluster.waitUntil(() -> store.decryptRecords().keySet().containsAll(listMessageIds(elements)));
+        // An index is in the store before it is committed.
+        cluster.simulation.advanceTime(MIN_AGE);
+    }
+
+    /** Cuts the power of node 0, which archives its own stream, before that request for an object of a block. */
+    private AtomicBoolean crashBeforeBlockRequest(int requestNumber) {
+        AtomicInteger remainingCount = new AtomicInteger(requestNumber);
+        AtomicBoolean hasCrashed = new AtomicBoolean();
+        store.setRequestListener(name -> {
+            if (name.chars().filter(character -> character == '/').count() == 4
+                    && remainingCount.decrementAndGet() == 0) {
+                hasCrashed.set(true);
+                cluster.machines.getMachine(0).cutPower();
+                cluster.simulation.schedule(Duration.ofSeconds(1), cluster.machines.getMachine(0)::start);
+                throw new IllegalStateException("the process has ended");
+            }
+        });
+        return hasCrashed;
+    }
+
+    private void destroyNodeCopies() {
+        for (SimulatedMachine<?> machine : cluster.machines.listMachines()) {
+            machine.kill();
+            machine.getDisk().listFiles("log").forEach(name -> machine.getDisk().destroyFile("log/" + name));
+        }
+        cluster.machines.startNodes();
+        cluster.awaitReady();
+    }
+
+    /** A second call for a damaged object restores it. */
+    private void damageObject(String name, boolean isMissing) {
+        if (isMissing) {
+            store.removeBlob(name);
+        } else {
+            Objects.requireNonNull(store.getContents().get(name))[100] ^= 1;
+        }
+    }
+
+    private Throwable findReadFailure(Element element) {
+        return cluster.findFailure(node -> LogCluster.readBody(node, element)).orElseThrow();
+    }
+
+    private List<String> listObjects(String suffix) {
+        return store.getContents().keySet().stream()
+                .filter(name -> name.endsWith(suffix))
+                .toList();
+    }
+
+    private int countPacks() {
+        return listObjects(".pack").size();
+    }
+
+    /** Returns the result of each block of node 0. */
+    private List<Archive.Verification> verifyArchive(boolean isRepair) {
+        return cluster.runCall(node -> node.findArchive().orElseThrow().listBlocks(0)).stream()
+                .map(block ->
+                        cluster.runCall(node -> node.findArchive().orElseThrow().verifyBlock(block, isRepair)))
+                .toList();
+    }
+
+    private void restartMachine(SimulatedMachine<?> machine) {
+        machine.kill();
+        machine.start();
+        cluster.awaitReady();
+    }
+}
