@@ -77,6 +77,16 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Users without an id get temporary errors."}
+      - alert: StageflowArchiveFailing
+        expr: stageflow_archive_failing > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The archive fails: {{ $labels.reason }}."}
+      - alert: StageflowArchiveBehind
+        expr: stageflow_archive_delay_seconds > 3 * 86400 or stageflow_archive_erasure_overdue > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Archiving is three days late, or expunged mail may stay in the archive for too long."}
       - alert: StageflowCertificateExpiring
         expr: stageflow_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 0m

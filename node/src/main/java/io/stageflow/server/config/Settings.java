@@ -74,7 +74,7 @@ public final class Settings {
     }
 
     static boolean isSecret(String key) {
-        return key.endsWith("password") || key.endsWith("token");
+        return key.endsWith("password") || key.endsWith("token") || key.contains("secret");
     }
 
     /** Returns the parsed value, or empty if the key is absent or has no value. */

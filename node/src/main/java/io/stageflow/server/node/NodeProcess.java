@@ -5,6 +5,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.EventExecutor;
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.archive.ArchiveSettings;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.control.ControlSettings;
@@ -12,11 +13,14 @@ import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.server.admin.AgentCheckServer;
 import io.stageflow.server.admin.NodeOperations;
+import io.stageflow.server.archive.ArchiveConfiguration;
+import io.stageflow.server.archive.ArchiveRoutes;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.StateFile;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
@@ -47,14 +51,16 @@ public final class NodeProcess {
         Settings settings = Settings.readFile(configurationFile);
         NodeSettings nodeSettings = NodeSettings.readSettings(settings);
         Application<?> application = factory.createApplication(settings, nodeSettings);
+        Optional<ArchiveSettings> archive = ArchiveConfiguration.readSettings(settings);
         settings.rejectUnusedKeys();
-        startNode(settings, nodeSettings, application);
+        startNode(settings, nodeSettings, archive, application);
         Runtime.getRuntime().addShutdownHook(new Thread(application::stopFrontEnds, "shutdown"));
         LoggerFactory.getLogger(NodeProcess.class).info("Started nodeId={}", nodeSettings.nodeId());
         Thread.currentThread().join();
     }
 
-    private static <I> void startNode(Settings settings, NodeSettings nodeSettings, Application<I> application)
+    private static <I> void startNode(
+            Settings settings, NodeSettings nodeSettings, Optional<ArchiveSettings> archive, Application<I> application)
             throws IOException, InterruptedException {
         ProductionEnvironment environment = new ProductionEnvironment(nodeSettings);
         LegacyCopyDetector.markCopy(nodeSettings.dataDirectory(), environment.getKeyValueStore());
@@ -68,6 +74,7 @@ public final class NodeProcess {
                     new DataEraser(environment, node, nodeSettings.dataDirectory(), application.listDataPaths());
             environment.setExclusionHandler(eraser::eraseIfEvacuated);
             new RestoreDetector(environment, node, nodeSettings.dataDirectory()).start();
+            archive.ifPresent(node::enableArchive);
             node.start();
             eraser.deleteDamagedStoresAfterCatchUp();
             new ProcessMetrics(environment).registerMetrics(nodeSettings);
@@ -103,6 +110,7 @@ public final class NodeProcess {
                         startedNode.getLostItemFinder(),
                         new StateFile(nodeSettings.dataDirectory().resolve("losses")))
                 .start(services.adminServer(), operations);
+        new ArchiveRoutes(startedNode).addRoutes(services.adminServer(), operations);
         new FailedItemRoutes(startedNode, services.adminServer()).addRoutes();
         try {
             application.startFrontEnds(services);

@@ -22,6 +22,7 @@ import picocli.CommandLine.Command;
         scope = CommandLine.ScopeType.INHERIT)
 public final class StageflowCommand {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
+            ArchiveCommand.class,
             BackupCommand.class,
             CertificatesCommand.class,
             ClusterCommand.class,

@@ -10,7 +10,6 @@ import jakarta.mail.internet.MimeMessage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -24,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -50,10 +48,6 @@ final class ProductionCluster implements AutoCloseable {
     private final Class<?> mainClass;
     private final Map<String, Integer> ports = new HashMap<>();
     private final Map<Integer, Process> processes = new TreeMap<>();
-    // Below the ephemeral range, where an outgoing connection could take a port before its node binds it.
-    // Fork numbers are shared by all modules of a parallel build, so they can exceed forkCount.
-    private int nextPort =
-            20_000 + 500 * (Integer.getInteger("stageflow.forkNumber", 0) % 24) + new SplittableRandom().nextInt(400);
 
     ProductionCluster(Path directory) throws IOException {
         this(directory, SYNTHETIC_USERS);
@@ -154,7 +148,7 @@ final class ProductionCluster implements AutoCloseable {
     }
 
     int getPort(int nodeId, String listener) {
-        return ports.computeIfAbsent(listener + nodeId, _ -> findFreePort());
+        return ports.computeIfAbsent(listener + nodeId, _ -> Ports.findFreePort());
     }
 
     URI getUrl(int nodeId) {
@@ -219,15 +213,5 @@ final class ProductionCluster implements AutoCloseable {
     @Override
     public void close() {
         processes.values().forEach(process -> process.destroyForcibly().onExit().join());
-    }
-
-    private int findFreePort() {
-        while (true) {
-            try (ServerSocket socket = new ServerSocket(nextPort++)) {
-                return socket.getLocalPort();
-            } catch (IOException _) {
-                // The port is in use.
-            }
-        }
     }
 }

@@ -1,0 +1,65 @@
+package io.stageflow.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class ArchiveCommandTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void archivesVerifiesRepairsReadsAndErasesMail() throws Exception {
+        try (S3Server server = new S3Server(S3Server.Kind.MINIO, directory);
+                ProductionCluster cluster = new ProductionCluster(
+                        directory,
+                        ProductionCluster.SYNTHETIC_USERS
+                                + server.formatSettings(S3Server.BUCKET, S3Server.SECRET)
+                                + "archive.after = 1s\nerasure_period = 15s\n")) {
+            cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
+            cluster.sendMessage(0, "user1", "archivedword");
+            cluster.sendMessage(0, "user2", "expungedword");
+            waitForVerification(cluster, "2 intact records");
+
+            String packKey = server.listKeys(".pack").getFirst();
+            server.client.deleteObject(
+                    request -> request.bucket(S3Server.BUCKET).key(packKey));
+            cluster.runCommand("archive verify").assertResult(1, ".pack is missing");
+            cluster.runCommand("archive verify --repair").assertResult(0, "2 intact records", "0 problems");
+
+            cluster.killNodes(List.of(0, 1, 2));
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                FileUtils.cleanDirectory(
+                        directory.resolve("data-" + nodeId + "/log").toFile());
+                cluster.startNode(nodeId);
+            }
+            waitForVerification(cluster, "2 have no copy on a node");
+            cluster.waitUntil("cluster list-lost", result -> result.exitCode() == 0);
+            assertThat(cluster.runImap("user1", "EXAMINE INBOX", "SEARCH BODY archivedword", "FETCH 1 BODY[TEXT]"))
+                    .contains("* SEARCH 1", "archivedword");
+            cluster.runCommand("backup " + directory.resolve("backup")).assertResult(0, "0 errors");
+
+            cluster.runCommand("mailbox delete user2@example.test --yes").assertResult(0, "Erased 1 messages");
+            waitForVerification(cluster, "1 intact records");
+
+            server.stopServer();
+            cluster.waitUntil(
+                    "archive status",
+                    result -> result.exitCode() == 1 && result.output().contains("Connection refused"));
+            cluster.sendMessage(1, "user3", "recentword");
+            cluster.runCommand("cluster status").assertResult(0, "ready");
+        }
+    }
+
+    private static void waitForVerification(ProductionCluster cluster, String expectedText) throws Exception {
+        cluster.waitUntil(
+                "archive verify",
+                result -> result.exitCode() == 0 && result.output().contains(expectedText));
+    }
+}
