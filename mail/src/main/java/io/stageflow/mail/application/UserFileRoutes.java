@@ -15,7 +15,7 @@ public record UserFileRoutes(FileUserStore store, IdLookup ids) {
     /** The response of {@code GET /directory/status}. */
     public record Status(List<NodeOperations.Result<UserFileStatus>> nodes) {}
 
-    /** The response of {@code POST /directory/confirm}: whether each node has held that version, and now uses it. */
+    /** The response of {@code POST /directory/confirm}: whether each node now uses that version. */
     public record Confirmation(List<NodeOperations.Result<Boolean>> nodes) {}
 
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);

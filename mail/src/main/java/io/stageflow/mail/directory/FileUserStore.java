@@ -105,7 +105,7 @@ public final class FileUserStore implements UserStore {
                 waitingUsers.listFirstUsers());
     }
 
-    /** Accepts the held file if its version is {@code version}, and returns whether it was. */
+    /** See {@link UserFileLoader#confirmVersion}. */
     public boolean confirmVersion(String version) throws IOException {
         boolean isConfirmed = loader.confirmVersion(version);
         recorder.execute(this::recordVersion);

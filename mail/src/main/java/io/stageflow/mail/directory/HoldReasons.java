@@ -22,16 +22,19 @@ final class HoldReasons {
             return Optional.empty();
         }
         long removedUserCount = 0;
-        long removedAliasCount = 0;
+        long removedEntryCount = 0;
+        boolean keepsLastEntry = true;
         for (DirectoryEntry entry : (Iterable<DirectoryEntry>) current.streamEntries()::iterator) {
-            if (entry.getTargetsCount() == 0) {
-                removedUserCount += keepsUser(candidate, entry) ? 0 : 1;
-            } else {
-                removedAliasCount += candidate.findEntry(entry.getAddress()) == null ? 1 : 0;
-            }
+            boolean isUser = entry.getTargetsCount() == 0;
+            keepsLastEntry = isUser ? keepsUser(candidate, entry) : candidate.findEntry(entry.getAddress()) != null;
+            removedUserCount += !keepsLastEntry && isUser ? 1 : 0;
+            removedEntryCount += keepsLastEntry ? 0 : 1;
         }
+        boolean mayBeHalfWritten = !keepsLastEntry
+                && summary.getFileKey().equals(current.getSummary().getFileKey());
         FileShape shape = current.getSummary().getShape();
-        return findRemovalReason(shape, removedUserCount, removedUserCount + removedAliasCount)
+        return findRemovalReason(shape, removedUserCount, removedEntryCount)
+                .or(() -> Optional.of("it was rewritten in place, and lacks the former last entry").filter(_ -> mayBeHalfWritten))
                 .or(() -> Optional.of(EARLIER_VERSION)
                         .filter(_ -> summary.getEarlierDigestsList().contains(summary.getDigest())))
                 .or(() -> Optional.of(CUT_LINE)

@@ -58,7 +58,7 @@ final class IndexSummarizer {
         return idCount;
     }
 
-    UserIndexSummary createSummary(boolean endsWithLineBreak) {
+    UserIndexSummary.Builder createSummary(boolean endsWithLineBreak) {
         return UserIndexSummary.newBuilder()
                 .setGeneration(previous.getGeneration() + (hasChangedUser || digest != previous.getDigest() ? 1 : 0))
                 .setDigest(digest)
@@ -68,8 +68,7 @@ final class IndexSummarizer {
                         .setEndsWithLineBreak(endsWithLineBreak))
                 .addAllEarlierDigests(earlierDigests.stream()
                         .skip(Math.max(0, earlierDigests.size() - FileVersions.MAX_VERSION_COUNT))
-                        .toList())
-                .build();
+                        .toList());
     }
 
     private long findFirstGeneration(DirectoryEntry user) {

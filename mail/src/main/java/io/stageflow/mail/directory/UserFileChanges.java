@@ -1,5 +1,6 @@
 package io.stageflow.mail.directory;
 
+import org.slf4j.LoggerFactory;
 import io.stageflow.mail.proto.DirectoryEntry;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.FileAccounts;
@@ -49,6 +50,13 @@ record UserFileChanges(FileAccounts accounts, @Nullable UserIndex previous, long
             FileVersions versions = FileVersions.readVersions(registry);
             accounts.updateUsers(previous.streamUsers().filter(this::isEnded), user -> {
                 DirectoryEntry next = index.findUser(user.getAddress());
+                if (next != null && lacksId(user) && !lacksId(next) && next.getPasswordHash().equals(user.getPasswordHash())) {
+                    LoggerFactory.getLogger(UserFileChanges.class)
+                            .warn(
+                                    "The new id of address={} names another mailbox. For the same person, write id={}",
+                                    user.getAddress(),
+                                    findPreviousMailbox(user).map(AccountIds::formatId).orElse("ID"));
+                }
                 accounts.endLine(user, previousEpoch, epoch, versions, next == null || !lacksId(next));
             });
             if (accounts.hasUnrecordedRemovals(false)) {

@@ -93,14 +93,14 @@ final class UserFileLoader {
         return candidate != null;
     }
 
-    /** Accepts the held file if its version is {@code version}, and returns whether it was. */
+    /** Accepts the held file if its version is {@code version}, and returns whether that is now the newest file in use. */
     synchronized boolean confirmVersion(String version) throws IOException {
         UserIndex held = candidate;
-        if (held == null || !formatVersion(held).equalsIgnoreCase(version)) {
-            return false;
+        if (held != null && formatVersion(held).equalsIgnoreCase(version)) {
+            acceptCandidate(held, /* isReload= */ true);
         }
-        acceptCandidate(held, /* isReload= */ true);
-        return true;
+        UserIndex current = versions.getCurrent();
+        return candidate == null && current != null && formatVersion(current).equalsIgnoreCase(version);
     }
 
     /** Decides on the node's first file, and accepts a held file that another node has accepted after this version. */

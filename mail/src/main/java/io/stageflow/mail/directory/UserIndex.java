@@ -88,7 +88,7 @@ final class UserIndex implements AutoCloseable {
         } else {
             IndexSummarizer summarizer = new IndexSummarizer(List.of(), List.of());
             streamEntries().forEach(entry -> summarizer.addEntry(entry.toBuilder()));
-            summary = summarizer.createSummary(false).toBuilder()
+            summary = summarizer.createSummary(false)
                     .clearGeneration()
                     .build();
         }
@@ -135,7 +135,7 @@ final class UserIndex implements AutoCloseable {
             long summaryOffset = channel.position();
             writeRecord(
                     output,
-                    summarizer.createSummary(userFile.endsWithLineBreak()).toByteArray());
+                    summarizer.createSummary(userFile.endsWithLineBreak()).setFileKey(String.valueOf(userFile.attributes().fileKey())).build().toByteArray());
             output.flush();
             long tableOffset = channel.position();
             MemorySegment file = channel.map(

@@ -127,9 +127,13 @@ final class TestNode {
         return "user ann@a.test *\n" + String.join("\n", lines) + "\n";
     }
 
+    Path getUserFile() {
+        return nodeDirectory.resolve("users.txt");
+    }
+
     Path writeContent(String content) throws IOException {
         Path newFile = Files.writeString(nodeDirectory.resolve("new.txt"), content);
         Files.setLastModifiedTime(newFile, FileTime.fromMillis(1000L * ++writeCount));
-        return Files.move(newFile, nodeDirectory.resolve("users.txt"), StandardCopyOption.ATOMIC_MOVE);
+        return Files.move(newFile, getUserFile(), StandardCopyOption.ATOMIC_MOVE);
     }
 }

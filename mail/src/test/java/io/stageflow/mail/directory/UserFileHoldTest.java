@@ -1,5 +1,6 @@
 package io.stageflow.mail.directory;
 
+import java.nio.file.Files;
 import static io.stageflow.mail.directory.TestNode.formatUser;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,6 +49,15 @@ class UserFileHoldTest {
         assertThat(node.store.getStatus().hold()).isNull();
         node.offerFile(createLines(17));
         assertThat(node.store.getStatus().entryCount()).isEqualTo(18);
+    }
+
+    @Test
+    void holdsAFileWhoseWriterPausesNearTheEnd() throws IOException {
+        TestNode node = startNode(19);
+        Files.writeString(node.getUserFile(), TestNode.formatContent(createLines(18)));
+        node.store.checkForChange();
+        node.store.checkForChange();
+        assertHeld(node, "rewritten in place");
     }
 
     @Test

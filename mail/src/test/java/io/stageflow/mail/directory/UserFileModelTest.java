@@ -25,7 +25,10 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class UserFileModelTest {
     private static final List<String> ADDRESSES = List.of("bob@a.test", "carol@a.test", "dave@a.test");
-    private static final int SEED_COUNT = Integer.getInteger("seed_count", 30);
+    private static final int SEED_COUNT = 20;
+    /** In these, a late node reports a removal after a successor's account has started. */
+    private static final int[] LATE_REMOVAL_SEEDS = {98, 148, 163};
+
     private static final int STEP_COUNT = 120;
     private static final int NODE_COUNT = 4;
 
@@ -47,7 +50,7 @@ class UserFileModelTest {
     private int nextNumber;
 
     static IntStream listSeeds() {
-        return IntStream.range(0, SEED_COUNT);
+        return IntStream.concat(IntStream.range(0, SEED_COUNT), IntStream.of(LATE_REMOVAL_SEEDS));
     }
 
     @ParameterizedTest

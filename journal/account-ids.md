@@ -1,0 +1,62 @@
+# Ids in the user file, and held files (KB5, WI4, RP3, RP8)
+
+## Problem
+
+[Accounts](account-identity.md) were inferred from the sequence of user files. [Two pairs of intentions](bug-replaced-user.md) have the same
+input, so one of each pair gave a new owner the former owner's mail. Any valid file was loaded, so a writer that paused after 5 of
+43 lines sent mail to the catch-all. Both need more input from the operator.
+
+## What an id is
+
+| Option | Result |
+|---|---|
+| A register per id, as for LDAP entries | Rejected on paper. A read at RCPT adds 16% to 46% to a message, a million users need a million writes, and a double loss can undo them |
+| The id is the mailbox's key, in clear text | Rejected on paper. `id=bob@example.org` invites the same id for the next Bob, and a replacement of the address in an editor also changes the id |
+| **The key is a function of the id** | Chosen. `add-ids` encodes the existing key with a checksum. Any other id is hashed into a key of the domain `id.invalid` |
+
+No state takes part, so the order of loading, a restore and a double loss cannot change the result. It has three costs. `attach` cannot apply
+to a line with an id. Two lines cannot share a mailbox by id, because a copied line is the likelier cause. And a generated id is not unique across
+clusters: one that is generated in a new cluster before a restore names the backup's mailbox of that address.
+
+## Lines without an id
+
+A mailbox is bound to one hash. What nodes report can make a line wait or end its account, but binds no existing mailbox to another hash,
+so the order of reports no longer matters for privacy. Three parts replace the version positions, the backlog and the 30 s wait:
+
+- **The first hash of each address is in the registry.** A comparison with the node's previous index alone leaks on a node that is new, was
+  wiped, or skipped the addition. One register per address took 63 s for 50,000 users in an earlier trial, so the hashes are in 4,096 buckets.
+  Checking only at login was rejected: a former owner who never logged in has bound nothing.
+- **Each index entry has the generation since which its line is unchanged.** A removal that was loaded but never recorded stays visible in
+  the next index. A node keeps two indexes instead of a queue.
+- **The version graph remains**, to recognize earlier files and repeated reports.
+
+A rename by alias and equal hash now waits too: a successor with a shared initial hash has the same input.
+
+One inference is kept, because the manual told operators to rely on it: a new hash after a recorded removal gets an empty mailbox. It cannot leak,
+but the model test showed that it can give one person two mailboxes:
+
+| Rule | Seeds in which a person got a second mailbox |
+|---|---|
+| The line's version does not precede the removal | 12 of 30 |
+| The line's version follows the removal | 3 of 300 |
+| Also, a node ends only an account that it has seen | 0 of 300 |
+
+The three were late nodes that reported an old removal, which ended the successor's account.
+
+## Rolling upgrade
+
+Nodes of b4d3e84c still infer. Upgraded ones write nothing until format version 4, keep the old index file, and serve only its lines. Serving what
+the old nodes have decided meanwhile would have been more available, and would have repeated their leak.
+
+## Held files
+
+The decision uses only local files, so that it also holds at a start and without the registry. A first attempt kept the digests of versions that only other
+nodes had in memory, and a restart forgot them; they are now in `users.index.versions`.
+
+Holding every file that lacks its former last entry would also stop the deliberate removal of the newest user. That rule therefore applies only
+to a file with the same inode. Requiring a final line break would refuse ordinary files, so only its disappearance, or a shortened last entry, counts.
+
+## Backslashes in the configuration
+
+Reading each backslash literally would have silently changed the files that double them, as the properties syntax required. So a doubled one
+keeps its meaning, and a single one is an error that names the key. That includes a password that ends with one, which used to swallow the next line.
