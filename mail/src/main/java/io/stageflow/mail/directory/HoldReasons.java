@@ -21,20 +21,8 @@ final class HoldReasons {
         if (summary.getDigest() == current.getSummary().getDigest()) {
             return Optional.empty();
         }
-        long removedUserCount = 0;
-        long removedEntryCount = 0;
-        boolean keepsLastEntry = true;
-        for (DirectoryEntry entry : (Iterable<DirectoryEntry>) current.streamEntries()::iterator) {
-            boolean isUser = entry.getTargetsCount() == 0;
-            keepsLastEntry = isUser ? keepsUser(candidate, entry) : candidate.findEntry(entry.getAddress()) != null;
-            removedUserCount += !keepsLastEntry && isUser ? 1 : 0;
-            removedEntryCount += keepsLastEntry ? 0 : 1;
-        }
-        boolean mayBeHalfWritten = !keepsLastEntry
-                && summary.getFileKey().equals(current.getSummary().getFileKey());
         FileShape shape = current.getSummary().getShape();
-        return findRemovalReason(shape, removedUserCount, removedEntryCount)
-                .or(() -> Optional.of("it was rewritten in place, and lacks the former last entry").filter(_ -> mayBeHalfWritten))
+        return findRemovalReason(candidate, current)
                 .or(() -> Optional.of(EARLIER_VERSION)
                         .filter(_ -> summary.getEarlierDigestsList().contains(summary.getDigest())))
                 .or(() -> Optional.of(CUT_LINE)
@@ -61,6 +49,33 @@ final class HoldReasons {
                             .filter(_ -> shape.getEndsWithLineBreak()
                                     && !summary.getShape().getEndsWithLineBreak()));
         });
+    }
+
+    private static Optional<String> findRemovalReason(UserIndex candidate, UserIndex current) {
+        FileShape shape = current.getSummary().getShape();
+        long continuedCount = candidate.getSummary().getContinuedUserCount();
+        boolean isInPlace =
+                candidate.getSummary().getFileKey().equals(current.getSummary().getFileKey());
+        // These upper bounds save a pass over the index for most edits.
+        if (!isInPlace
+                && findRemovalReason(
+                                shape, shape.getUserCount() - continuedCount, shape.getEntryCount() - continuedCount)
+                        .isEmpty()) {
+            return Optional.empty();
+        }
+        long removedUserCount = 0;
+        long removedEntryCount = 0;
+        boolean keepsEntry = true;
+        for (DirectoryEntry entry : (Iterable<DirectoryEntry>) current.streamEntries()::iterator) {
+            boolean isUser = entry.getTargetsCount() == 0;
+            keepsEntry = isUser ? keepsUser(candidate, entry) : candidate.findEntry(entry.getAddress()) != null;
+            removedUserCount += !keepsEntry && isUser ? 1 : 0;
+            removedEntryCount += keepsEntry ? 0 : 1;
+        }
+        Optional<String> reason = findRemovalReason(shape, removedUserCount, removedEntryCount);
+        return reason.isEmpty() && isInPlace && !keepsEntry
+                ? Optional.of("it was rewritten in place, and lacks the former last entry")
+                : reason;
     }
 
     private static Optional<String> findRemovalReason(FileShape shape, long removedUserCount, long removedEntryCount) {

@@ -22,7 +22,7 @@ final class IndexSummarizer {
     private long entryCount;
     private long userCount;
     private long idCount;
-    private boolean hasChangedUser;
+    private long continuedUserCount;
 
     /** A user is unchanged if all {@code predecessors}, which end with the newest, have its line. */
     IndexSummarizer(List<UserIndex> predecessors, Collection<Long> knownEarlierDigests) {
@@ -50,7 +50,7 @@ final class IndexSummarizer {
             userCount++;
             idCount += entry.getIdMailbox().isEmpty() ? 0 : 1;
             builder.setFirstGeneration(findFirstGeneration(entry));
-            hasChangedUser |= builder.getFirstGeneration() > previous.getGeneration();
+            continuedUserCount += builder.getFirstGeneration() <= previous.getGeneration() ? 1 : 0;
         }
     }
 
@@ -60,8 +60,10 @@ final class IndexSummarizer {
 
     UserIndexSummary.Builder createSummary(boolean endsWithLineBreak) {
         return UserIndexSummary.newBuilder()
-                .setGeneration(previous.getGeneration() + (hasChangedUser || digest != previous.getDigest() ? 1 : 0))
+                .setGeneration(previous.getGeneration()
+                        + (continuedUserCount < userCount || digest != previous.getDigest() ? 1 : 0))
                 .setDigest(digest)
+                .setContinuedUserCount(continuedUserCount)
                 .setShape(FileShape.newBuilder()
                         .setUserCount(userCount)
                         .setEntryCount(entryCount)

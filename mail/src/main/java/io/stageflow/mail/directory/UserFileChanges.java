@@ -1,19 +1,17 @@
 package io.stageflow.mail.directory;
 
-import org.slf4j.LoggerFactory;
 import io.stageflow.mail.proto.DirectoryEntry;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.FileAccounts;
 import io.stageflow.mail.registry.FileVersions;
 import io.stageflow.mail.registry.FirstHashes;
 import io.stageflow.mail.registry.UnknownAccountException;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The differences between the version that this node has recorded last, if any, and {@code index}. Every node records
@@ -46,19 +44,7 @@ record UserFileChanges(FileAccounts accounts, @Nullable UserIndex previous, long
             return epoch;
         }
         if (previous != null) {
-            reportPossibleRenames(previous, epoch);
-            FileVersions versions = FileVersions.readVersions(registry);
-            accounts.updateUsers(previous.streamUsers().filter(this::isEnded), user -> {
-                DirectoryEntry next = index.findUser(user.getAddress());
-                if (next != null && lacksId(user) && !lacksId(next) && next.getPasswordHash().equals(user.getPasswordHash())) {
-                    LoggerFactory.getLogger(UserFileChanges.class)
-                            .warn(
-                                    "The new id of address={} names another mailbox. For the same person, write id={}",
-                                    user.getAddress(),
-                                    findPreviousMailbox(user).map(AccountIds::formatId).orElse("ID"));
-                }
-                accounts.endLine(user, previousEpoch, epoch, versions, next == null || !lacksId(next));
-            });
+            endLines(previous, epoch);
             if (accounts.hasUnrecordedRemovals(false)) {
                 FileAccounts.forEachUser(streamNewLinesWithoutId(), user -> accounts.checkOlderMail(user, epoch));
             }
@@ -91,22 +77,36 @@ record UserFileChanges(FileAccounts accounts, @Nullable UserIndex previous, long
                         && (lacksId(next) || !findPreviousMailbox(user).equals(Optional.of(next.getIdMailbox()))));
     }
 
+    private void endLines(UserIndex stored, long epoch) {
+        FileVersions versions = FileVersions.readVersions(accounts.registry());
+        accounts.updateUsers(stored.streamUsers().filter(this::isEnded), user -> {
+            DirectoryEntry next = index.findUser(user.getAddress());
+            if (next == null) {
+                reportPossibleRenames(stored, user, epoch);
+            } else if (lacksId(user) && !lacksId(next) && next.getPasswordHash().equals(user.getPasswordHash())) {
+                LoggerFactory.getLogger(UserFileChanges.class)
+                        .warn(
+                                "The new id of address={} names another mailbox. For the same person, write id={}",
+                                user.getAddress(),
+                                AccountIds.formatId(findLastMailbox(user)));
+            }
+            accounts.endLine(user, previousEpoch, epoch, versions, next == null || !lacksId(next));
+        });
+    }
+
     /** A new line waits if it has another form of a removed user's domain, or that user's hash and alias. */
-    private void reportPossibleRenames(UserIndex stored, long epoch) {
-        Map<DirectoryEntry, String> candidates = new HashMap<>();
-        stored.streamUsers()
-                .filter(user -> index.findUser(user.getAddress()) == null)
-                .forEach(user -> streamPossibleNewLines(user)
-                        .filter(line -> lacksId(line) && stored.findUser(line.getAddress()) == null)
-                        .forEach(line -> candidates.put(
-                                line,
-                                findPreviousMailbox(user)
-                                        .orElseGet(() -> accounts.registry()
-                                                .findLastMailbox(user.getAddress())
-                                                .orElse(user.getAddress())))));
+    private void reportPossibleRenames(UserIndex stored, DirectoryEntry removedUser, long epoch) {
         accounts.updateUsers(
-                candidates.keySet().stream(),
-                line -> accounts.reportPossibleOwner(line, epoch, Objects.requireNonNull(candidates.get(line))));
+                streamPossibleNewLines(removedUser)
+                        .filter(line -> lacksId(line) && stored.findUser(line.getAddress()) == null),
+                line -> accounts.reportPossibleOwner(line, epoch, findLastMailbox(removedUser)));
+    }
+
+    /** Unlike {@link #findPreviousMailbox}, also for a line that waits or that another node has ended. */
+    private String findLastMailbox(DirectoryEntry user) {
+        return findPreviousMailbox(user)
+                .or(() -> accounts.registry().findLastMailbox(user.getAddress()))
+                .orElse(user.getAddress());
     }
 
     private Stream<DirectoryEntry> streamPossibleNewLines(DirectoryEntry removedUser) {

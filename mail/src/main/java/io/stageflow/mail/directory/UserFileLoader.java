@@ -93,7 +93,9 @@ final class UserFileLoader {
         return candidate != null;
     }
 
-    /** Accepts the held file if its version is {@code version}, and returns whether that is now the newest file in use. */
+    /**
+     * Accepts the held file if its version is {@code version}, and returns whether that is now the newest file in use.
+     */
     synchronized boolean confirmVersion(String version) throws IOException {
         UserIndex held = candidate;
         if (held != null && formatVersion(held).equalsIgnoreCase(version)) {

@@ -48,6 +48,8 @@ import org.slf4j.LoggerFactory;
  * <p>Version 2 has no summary. Version 1 also lacks the last three header fields.
  */
 final class UserIndex implements AutoCloseable {
+    private record Slot(long index, @Nullable DirectoryEntry entry) {}
+
     static final int MAX_ALIAS_MAILBOX_COUNT = 1000;
 
     /** "SFUSERS" and the format version. */
@@ -88,9 +90,7 @@ final class UserIndex implements AutoCloseable {
         } else {
             IndexSummarizer summarizer = new IndexSummarizer(List.of(), List.of());
             streamEntries().forEach(entry -> summarizer.addEntry(entry.toBuilder()));
-            summary = summarizer.createSummary(false)
-                    .clearGeneration()
-                    .build();
+            summary = summarizer.createSummary(false).clearGeneration().build();
         }
     }
 
@@ -135,7 +135,11 @@ final class UserIndex implements AutoCloseable {
             long summaryOffset = channel.position();
             writeRecord(
                     output,
-                    summarizer.createSummary(userFile.endsWithLineBreak()).setFileKey(String.valueOf(userFile.attributes().fileKey())).build().toByteArray());
+                    summarizer
+                            .createSummary(userFile.endsWithLineBreak())
+                            .setFileKey(String.valueOf(userFile.attributes().fileKey()))
+                            .build()
+                            .toByteArray());
             output.flush();
             long tableOffset = channel.position();
             MemorySegment file = channel.map(
@@ -236,8 +240,7 @@ final class UserIndex implements AutoCloseable {
     }
 
     private @Nullable DirectoryEntry findKey(String key) {
-        long slot = table.getAtIndex(LONG, findSlotIndex(key, MurmurHash2.hash64(key)));
-        return slot == 0 ? null : readEntry(slot & OFFSET_MASK);
+        return findSlot(key, MurmurHash2.hash64(key)).entry();
     }
 
     /** Returns the users of the first of {@code addresses} that has an entry. */
@@ -330,14 +333,11 @@ final class UserIndex implements AutoCloseable {
 
     private void insertKey(String key, long offset, String duplicateProblem) {
         long hash = MurmurHash2.hash64(key);
-        long slotIndex = findSlotIndex(key, hash);
-        long slot = table.getAtIndex(LONG, slotIndex);
-        if (slot != 0) {
-            throw createError(
-                    readEntry(offset),
-                    duplicateProblem + readEntry(slot & OFFSET_MASK).getLineNumber());
+        Slot slot = findSlot(key, hash);
+        if (slot.entry() != null) {
+            throw createError(readEntry(offset), duplicateProblem + slot.entry().getLineNumber());
         }
-        table.setAtIndex(LONG, slotIndex, (hash & ~OFFSET_MASK) | offset);
+        table.setAtIndex(LONG, slot.index(), (hash & ~OFFSET_MASK) | offset);
     }
 
     private void checkTargets(DirectoryEntry entry) {
@@ -362,12 +362,18 @@ final class UserIndex implements AutoCloseable {
     }
 
     /** Returns the slot of {@code key}, or the empty slot where it belongs. */
-    private long findSlotIndex(String key, long hash) {
+    private Slot findSlot(String key, long hash) {
         long slotCount = table.byteSize() / Long.BYTES;
         for (long index = (hash & OFFSET_MASK) % slotCount; ; index = (index + 1) % slotCount) {
             long slot = table.getAtIndex(LONG, index);
-            if (slot == 0 || (((slot ^ hash) & ~OFFSET_MASK) == 0 && hasKey(readEntry(slot & OFFSET_MASK), key))) {
-                return index;
+            if (slot == 0) {
+                return new Slot(index, null);
+            }
+            if (((slot ^ hash) & ~OFFSET_MASK) == 0) {
+                DirectoryEntry entry = readEntry(slot & OFFSET_MASK);
+                if (hasKey(entry, key)) {
+                    return new Slot(index, entry);
+                }
             }
         }
     }

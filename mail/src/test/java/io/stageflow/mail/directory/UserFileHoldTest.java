@@ -1,10 +1,10 @@
 package io.stageflow.mail.directory;
 
-import java.nio.file.Files;
 import static io.stageflow.mail.directory.TestNode.formatUser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
