@@ -56,6 +56,9 @@ final class DirectoryConfiguration {
                 new UserFileRoutes(fileStore, new IdLookup(fileStore, domains))
                         .addRoutes(services.adminServer(), services.operations());
             }
+            if (store instanceof LdapUserStore ldapStore) {
+                new LdapRoutes(ldapStore).addRoutes(services.adminServer());
+            }
             StoredDirectory directory = new StoredDirectory(store, domains, registry, services.metrics());
             new DirectoryRoutes(new MailboxAssignments(directory, registry)).addRoutes(services.adminServer());
             return directory;

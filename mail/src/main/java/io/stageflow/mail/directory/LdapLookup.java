@@ -1,5 +1,6 @@
 package io.stageflow.mail.directory;
 
+import com.unboundid.ldap.sdk.Attribute;
 import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
@@ -17,29 +18,26 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The searches for one recipient, login name or scan. It expands groups and follows references to configured servers.
  */
 final class LdapLookup {
     /** A user's entry and the servers that hold it. */
-    record Match(Entry entry, LdapServers servers) {}
+    record Match(Entry entry, LdapServers.Source source) {}
 
     private interface Search {
         void runSearch(List<LdapServers> alternatives, SearchRequest request) throws IOException, LDAPException;
     }
 
-    static final List<String> GROUP_ATTRIBUTES = List.of("objectClass", "member", "uniqueMember", "memberUid");
-
-    private static final List<String> GROUP_CLASSES =
-            List.of("group", "groupOfNames", "groupOfUniqueNames", "posixGroup");
-    private static final Filter GROUP_FILTER = Filter.createORFilter(GROUP_CLASSES.stream()
-            .map(name -> Filter.createEqualityFilter("objectClass", name))
-            .toList());
+    /** Active Directory returns a large attribute in parts. The last one ends at {@code *}. */
+    private static final Pattern VALUE_RANGE = Pattern.compile("(?i)member;range=\\d+-(\\d+|\\*)");
     /** Active Directory refers to these partitions in every search of a domain. They hold no users. */
     private static final Pattern SYSTEM_PARTITION =
             Pattern.compile("(?i)(DC=DomainDnsZones|DC=ForestDnsZones|CN=Configuration),.*");
@@ -53,6 +51,8 @@ final class LdapLookup {
     private final Set<List<String>> visitedReferences = new HashSet<>();
     private final Set<String> unfollowedUrls = new LinkedHashSet<>();
     private int foundEntryCount;
+    private boolean hasUncertainSource;
+    private boolean hasGroup;
 
     /** The lookup starts at the first of {@code allServers}. */
     LdapLookup(LdapUserStore.Options options, List<LdapServers> allServers) {
@@ -77,8 +77,15 @@ final class LdapLookup {
                 requireCompleteSearch();
             }
             collectUsers(mainServers, options.createRequest(Filter.encodeValue(address)));
+            if (hasGroup) {
+                requireCurrentServers();
+            }
             if (!matches.isEmpty()) {
                 return matches;
+            }
+            if (hasGroup) {
+                throw new IOException(
+                        "the LDAP group of address=%s has no readable member with an address".formatted(address));
             }
         }
         requireCompleteSearch();
@@ -99,20 +106,8 @@ final class LdapLookup {
     /** Passes all pages of {@code request} to {@code consumer}, and returns the references that it cannot follow. */
     Set<String> scanEntries(SearchRequest request, Consumer<SearchResult> consumer) throws IOException, LDAPException {
         scanServers(mainServers, request, consumer);
+        requireCurrentServers();
         return unfollowedUrls;
-    }
-
-    static boolean isUser(Entry entry) {
-        return !isGroup(entry) && !entry.hasObjectClass("contact");
-    }
-
-    static List<String> listValues(Entry entry, String attribute) {
-        String[] values = entry.getAttributeValues(attribute);
-        return values == null ? List.of() : List.of(values);
-    }
-
-    private static boolean isGroup(Entry entry) {
-        return GROUP_CLASSES.stream().anyMatch(entry::hasObjectClass) && !entry.hasObjectClass("posixAccount");
     }
 
     /** Returns whether the server had an entry or a reference. */
@@ -120,7 +115,8 @@ final class LdapLookup {
             throws IOException, LDAPException {
         Map<String, Entry> entries = new LinkedHashMap<>();
         Set<List<String>> references = new LinkedHashSet<>();
-        LdapServers servers = LdapServers.runOnAny(alternatives, pool -> {
+        LdapServers.Source source = LdapServers.runOnAny(alternatives, pool -> {
+            entries.clear();
             try {
                 new LdapSearch(
                                 pool,
@@ -144,14 +140,16 @@ final class LdapLookup {
             return entries;
         });
         foundEntryCount += entries.size();
+        hasUncertainSource |= !source.isCurrent();
         for (Entry entry : entries.values()) {
             if (!visitedEntries.add(entry.getDN())) {
                 continue;
             }
-            if (expandsGroups && isGroup(entry)) {
-                collectMembers(servers, entry);
-            } else if (isUser(entry)) {
-                matches.add(new Match(entry, servers));
+            if (expandsGroups && LdapEntries.isGroup(entry)) {
+                hasGroup = true;
+                collectMembers(source.servers(), entry);
+            } else if (LdapEntries.isUser(entry)) {
+                matches.add(new Match(entry, source));
                 checkUserCount(matches.size());
             }
         }
@@ -162,7 +160,7 @@ final class LdapLookup {
     private void scanServers(List<LdapServers> alternatives, SearchRequest request, Consumer<SearchResult> consumer)
             throws IOException, LDAPException {
         Set<List<String>> references = new LinkedHashSet<>();
-        LdapServers.runOnAny(alternatives, pool -> {
+        LdapServers.Source source = LdapServers.runOnAny(alternatives, pool -> {
             LDAPConnection connection = pool.getConnection();
             try {
                 new LdapSearch(
@@ -182,6 +180,7 @@ final class LdapLookup {
             }
             return references;
         });
+        hasUncertainSource |= !source.isCurrent();
         followReferences(
                 references,
                 request,
@@ -206,20 +205,27 @@ final class LdapLookup {
 
     /** A member counts if it matches the filter with any address, so the filter's other conditions apply to it. */
     private void collectMembers(LdapServers servers, Entry group) throws IOException, LDAPException {
-        for (String attribute : List.of("member", "uniqueMember")) {
-            for (String memberName : listValues(group, attribute)) {
-                SearchRequest request = options.createRequest("*");
-                // RFC 4517 allows a bit string after the name of a uniqueMember.
-                request.setBaseDN(memberName.replaceFirst("#'[01]*'B$", ""));
-                request.setScope(SearchScope.BASE);
-                request.setFilter(Filter.createORFilter(request.getFilter(), GROUP_FILTER));
-                // A referred server need not refer back for a name outside its subtree.
-                if (!collectUsers(List.of(servers), request) && !mainServers.contains(servers)) {
-                    collectUsers(mainServers, request);
-                }
+        for (String attribute : LdapEntries.UNSUPPORTED_MEMBER_ATTRIBUTES) {
+            if (group.hasAttribute(attribute)) {
+                throw new IOException(
+                        "cannot expand attribute=%s of the LDAP group %s".formatted(attribute, group.getDN()));
             }
         }
-        for (String userId : listValues(group, "memberUid")) {
+        for (String memberUrl : LdapEntries.listValues(group, "memberURL")) {
+            collectDynamicMembers(servers, group, new LDAPURL(memberUrl));
+        }
+        for (String memberName : listMemberNames(servers, group)) {
+            SearchRequest request = options.createRequest("*");
+            // RFC 4517 allows a bit string after the name of a uniqueMember.
+            request.setBaseDN(memberName.replaceFirst("#'[01]*'B$", ""));
+            request.setScope(SearchScope.BASE);
+            request.setFilter(Filter.createORFilter(request.getFilter(), LdapEntries.GROUP_FILTER));
+            // A referred server need not refer back for a name outside its subtree.
+            if (!collectUsers(List.of(servers), request) && !mainServers.contains(servers)) {
+                collectUsers(mainServers, request);
+            }
+        }
+        for (String userId : LdapEntries.listValues(group, "memberUid")) {
             SearchRequest request = options.createRequest("*");
             request.setFilter(Filter.createANDFilter(Filter.createEqualityFilter("uid", userId), request.getFilter()));
             int previousEntryCount = foundEntryCount;
@@ -228,6 +234,47 @@ final class LdapLookup {
                 requireCompleteSearch();
             }
         }
+    }
+
+    private void collectDynamicMembers(LdapServers servers, Entry group, LDAPURL url)
+            throws IOException, LDAPException {
+        if (url.hostProvided() && !servers.containsServer(url)) {
+            throw new IOException(
+                    "the LDAP group %s has members on another server, memberURL=%s".formatted(group.getDN(), url));
+        }
+        SearchRequest request = options.createRequest("*");
+        request.setBaseDN(url.getBaseDN());
+        request.setScope(url.getScope());
+        request.setFilter(Filter.createANDFilter(
+                url.getFilter(), Filter.createORFilter(request.getFilter(), LdapEntries.GROUP_FILTER)));
+        collectUsers(List.of(servers), request);
+        requireCompleteSearch();
+    }
+
+    private static List<String> listMemberNames(LdapServers servers, Entry group) throws IOException {
+        List<String> names = new ArrayList<>(LdapEntries.listValues(group, "member"));
+        names.addAll(LdapEntries.listValues(group, "uniqueMember"));
+        for (Attribute part = findRangedMembers(group); part != null; ) {
+            names.addAll(List.of(part.getValues()));
+            String lastIndex = VALUE_RANGE.matcher(part.getName()).replaceFirst("$1");
+            if (lastIndex.equals("*")) {
+                break;
+            }
+            String start = "member;range=%d-".formatted(Long.parseLong(lastIndex) + 1);
+            part = servers.runOperation(pool -> Optional.ofNullable(pool.getEntry(group.getDN(), start + "*")))
+                    .map(LdapLookup::findRangedMembers)
+                    .filter(next -> next.getName().regionMatches(true, 0, start, 0, start.length()))
+                    .orElseThrow(() ->
+                            new IOException("the LDAP group %s has no attribute=%s*".formatted(group.getDN(), start)));
+        }
+        return names;
+    }
+
+    private static @Nullable Attribute findRangedMembers(Entry group) {
+        return group.getAttributes().stream()
+                .filter(attribute -> VALUE_RANGE.matcher(attribute.getName()).matches())
+                .findFirst()
+                .orElse(null);
     }
 
     /** An entry that the configured filter excludes is not a member that another server holds. */
@@ -275,7 +322,15 @@ final class LdapLookup {
         return alternatives;
     }
 
+    private void requireCurrentServers() throws IOException {
+        if (hasUncertainSource) {
+            throw new IOException("the first LDAP server does not answer, and no contextCSN shows that its replica is"
+                    + " current; if it is, run `directory accept-servers`");
+        }
+    }
+
     private void requireCompleteSearch() throws IOException {
+        requireCurrentServers();
         if (!unfollowedUrls.isEmpty()) {
             throw new IOException("the LDAP server refers to %s; add that server to directory.ldap.referral_urls"
                     .formatted(unfollowedUrls));

@@ -23,96 +23,84 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Equivalent LDAP servers. An operation that fails on one runs on the next, which is then used until it fails or an
- * earlier one answers a probe. The library's own failover covers only the TCP connection. Thread-safe.
+ * earlier one answers a probe. A server that lacks known changes counts as failed. The library's own failover covers
+ * only the TCP connection. Thread-safe.
  */
 final class LdapServers implements AutoCloseable {
     interface Operation<T> {
         T runOperation(LDAPConnectionPool pool) throws LDAPException;
     }
 
-    private static final class Server {
+    /** The servers that ran an operation. Unless {@code isCurrent}, the result may lack entries and members. */
+    record Source(LdapServers servers, boolean isCurrent) {}
+
+    private record Answer<T>(T result, boolean isCurrent) {}
+
+    private record Judgment(LdapFreshness.Verdict verdict, long startNanos, int connectionCount) {}
+
+    private final class Server implements PostConnectProcessor {
         final LDAPURL url;
         final LDAPConnectionPool pool;
         /** After a timeout, the server is skipped until this time, so that queued lookups do not each wait for it. */
         volatile long retryNanos = System.nanoTime();
 
-        Server(LDAPURL url, LDAPConnectionPool pool) {
-            this.url = url;
-            this.pool = pool;
-        }
-    }
+        volatile boolean hasBeenUsed;
 
-    /**
-     * Rejects a new connection to a server that refills an empty database. Such a server has no contextCSN, and its
-     * restart has closed the earlier connections.
-     */
-    private final class RefillCheck implements PostConnectProcessor {
-        private final LDAPURL url;
-        private final BindRequest bindRequest;
-        private final String baseName;
-        /** Whether this server has shown a contextCSN. One that never has may be hiding it from {@code bindRequest}. */
-        private volatile boolean isChangeNumberExpected;
+        /** A restart closes the connections, and may come with another database. */
+        private final AtomicInteger connectionCount = new AtomicInteger();
 
-        RefillCheck(LDAPURL url, BindRequest bindRequest, String baseName) {
+        private volatile @Nullable Judgment judgment;
+
+        Server(LDAPURL url, BindRequest bindRequest) throws LDAPException {
             this.url = url;
-            this.bindRequest = bindRequest;
-            this.baseName = baseName;
+            pool = new LDAPConnectionPool(
+                    createServerSet(url), bindRequest, 0, 2 * StoredDirectory.LOOKUP_THREAD_COUNT, this);
+            pool.setRetryFailedOperationsDueToInvalidConnections(true);
         }
 
         @Override
         public void processPreAuthenticatedConnection(LDAPConnection connection) {}
 
         @Override
-        public void processPostAuthenticatedConnection(LDAPConnection connection) throws LDAPException {
-            if (hasChangeNumber(connection)) {
-                isChangeNumberExpected = true;
-                return;
-            }
-            boolean isRefilling = isChangeNumberExpected
-                    && servers.stream()
-                            .filter(server -> !server.url.equals(url))
-                            .anyMatch(this::probeChangeNumber);
-            isChangeNumberExpected = isRefilling;
-            if (isRefilling) {
-                throw new LDAPException(ResultCode.UNAVAILABLE, "url=%s has no contextCSN".formatted(url));
-            }
+        public void processPostAuthenticatedConnection(LDAPConnection connection) {
+            connectionCount.incrementAndGet();
         }
 
-        /** True if {@code server} does not answer. Does not use its pool, whose check would call this server again. */
-        private boolean probeChangeNumber(Server server) {
-            try (LDAPConnection connection = server.pool.getServerSet().getConnection()) {
-                if (bindRequest != null) {
-                    connection.bind(bindRequest.duplicate());
-                }
-                return hasChangeNumber(connection);
-            } catch (LDAPException _) {
-                return true;
+        /** Returns whether the server is known to be current, and throws if it is behind. */
+        boolean checkFreshness() throws LDAPException {
+            Judgment last = judgment;
+            if (last == null
+                    || last.connectionCount() != connectionCount.get()
+                    || System.nanoTime() - last.startNanos() > JUDGMENT_VALIDITY_NANOS) {
+                long startNanos = System.nanoTime();
+                int count = connectionCount.get();
+                ChangeNumbers required = freshness.getRequiredChanges();
+                last = new Judgment(
+                        freshness.judgeServer(url.toString(), readChangeNumbers(pool), required), startNanos, count);
+                judgment = last;
             }
-        }
-
-        private boolean hasChangeNumber(LDAPConnection connection) throws LDAPException {
-            try {
-                return !readChangeNumber(connection, baseName).isEmpty();
-            } catch (LDAPException failure) {
-                if (failure.getResultCode().isClientSideResultCode()) {
-                    throw failure;
-                }
-                // A server may refuse to read the entries above baseName.
-                return false;
+            if (last.verdict() == LdapFreshness.Verdict.BEHIND) {
+                throw new LDAPException(
+                        ResultCode.UNAVAILABLE,
+                        "it lacks changes that the directory had; if they are gone for good, run `directory accept-servers`");
             }
+            return last.verdict() == LdapFreshness.Verdict.CURRENT;
         }
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LdapServers.class);
     private static final String CHANGE_NUMBER_ATTRIBUTE = "contextCSN";
     private static final int TIMEOUT_MILLIS = 3000;
+    private static final long JUDGMENT_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Servers report a locked, disabled or expired account with any of these. */
     private static final Set<ResultCode> LOGIN_REFUSALS = Set.of(
             ResultCode.INVALID_CREDENTIALS,
@@ -122,21 +110,18 @@ final class LdapServers implements AutoCloseable {
             ResultCode.UNWILLING_TO_PERFORM);
 
     private final List<Server> servers = new ArrayList<>();
+    private final String baseName;
+    private final LdapFreshness freshness;
     private volatile int preferredIndex;
     private volatile long lastFailureNanos = System.nanoTime();
 
-    LdapServers(List<String> urls, BindRequest bindRequest, String baseName) throws LDAPException {
-        for (String text : urls) {
-            LDAPURL url = new LDAPURL(text);
-            LDAPConnectionPool pool = new LDAPConnectionPool(
-                    createServerSet(url),
-                    bindRequest,
-                    0,
-                    2 * StoredDirectory.LOOKUP_THREAD_COUNT,
-                    urls.size() > 1 ? new RefillCheck(url, bindRequest, baseName) : null);
-            pool.setRetryFailedOperationsDueToInvalidConnections(true);
-            servers.add(new Server(url, pool));
+    LdapServers(List<String> urls, BindRequest bindRequest, String baseName, LdapFreshness.SharedValue sharedValue)
+            throws LDAPException {
+        this.baseName = baseName;
+        for (String url : urls) {
+            servers.add(new Server(new LDAPURL(url), bindRequest));
         }
+        freshness = new LdapFreshness(servers.getFirst().url.toString(), sharedValue);
     }
 
     boolean containsServer(LDAPURL url) {
@@ -148,15 +133,15 @@ final class LdapServers implements AutoCloseable {
     /**
      * Tries {@code alternatives} in the order of their last failures, oldest first, and returns the one that answered.
      */
-    static LdapServers runOnAny(List<LdapServers> alternatives, Operation<?> operation) throws IOException {
+    static Source runOnAny(List<LdapServers> alternatives, Operation<?> operation) throws IOException {
         List<LdapServers> remaining = new ArrayList<>(alternatives);
         while (true) {
             LdapServers candidate =
                     Collections.min(remaining, Comparator.comparingLong(servers -> servers.lastFailureNanos));
             remaining.remove(candidate);
             try {
-                candidate.runOperation(operation);
-                return candidate;
+                return new Source(
+                        candidate, candidate.runOnFirstAvailable(operation).isCurrent());
             } catch (IOException failure) {
                 if (remaining.isEmpty()) {
                     throw failure;
@@ -166,6 +151,10 @@ final class LdapServers implements AutoCloseable {
     }
 
     <T> T runOperation(Operation<T> operation) throws IOException {
+        return runOnFirstAvailable(operation).result();
+    }
+
+    private <T> Answer<T> runOnFirstAvailable(Operation<T> operation) throws IOException {
         List<String> failures = new ArrayList<>();
         int firstIndex = preferredIndex;
         for (int offset = 0; offset < servers.size(); offset++) {
@@ -177,17 +166,25 @@ final class LdapServers implements AutoCloseable {
                 continue;
             }
             try {
+                boolean wasCurrent = server.checkFreshness();
                 T result = operation.runOperation(server.pool);
+                boolean isCurrent = server.checkFreshness() && wasCurrent;
+                server.hasBeenUsed = true;
                 if (offset > 0 && preferredIndex != index) {
                     preferredIndex = index;
                     LOGGER.warn("Switched to the LDAP server url={}: {}", server.url, failures);
                 }
-                return result;
+                return new Answer<>(result, isCurrent);
             } catch (LDAPException failure) {
                 if (System.nanoTime() - startNanos >= TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS)) {
                     server.retryNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
                 }
-                failures.add("url=%s failed with resultCode=%s".formatted(server.url, failure.getResultCode()));
+                failures.add("url=%s failed with resultCode=%s: %s"
+                        .formatted(server.url, failure.getResultCode(), failure.getMessage()));
+                if (offset == 0) {
+                    freshness.requireNewestChanges();
+                    servers.stream().filter(other -> other != server).forEach(other -> other.judgment = null);
+                }
             }
         }
         lastFailureNanos = System.nanoTime();
@@ -195,45 +192,60 @@ final class LdapServers implements AutoCloseable {
     }
 
     /**
-     * Returns to the first server that answers {@code request} and is not known to be behind, because a later one may
-     * be a replica that lags. Blocks.
+     * Records the changes of all servers, and returns to the first one that is not behind and answers {@code request}.
+     * Blocks.
      */
-    void probeEarlierServers(SearchRequest request) {
-        for (int index = 0; index < preferredIndex; index++) {
+    void probeServers(SearchRequest request) {
+        freshness.requireNewestChanges();
+        for (int index = 0; index < servers.size(); index++) {
             Server server = servers.get(index);
             try {
-                server.pool.search(request);
-                String currentChangeNumber = readChangeNumber(servers.get(preferredIndex).pool, request.getBaseDN());
-                if (readChangeNumber(server.pool, request.getBaseDN()).compareTo(currentChangeNumber) < 0) {
-                    continue;
+                server.judgment = null;
+                server.checkFreshness();
+                if (index < preferredIndex && !mayBeRefilling(server)) {
+                    server.pool.search(request);
+                    preferredIndex = index;
+                    LOGGER.info("Returned to the LDAP server url={}", server.url);
                 }
-                preferredIndex = index;
-                LOGGER.info("Returned to the LDAP server url={}", server.url);
             } catch (LDAPException failure) {
                 LOGGER.debug("The probe of url={} failed with resultCode={}", server.url, failure.getResultCode());
             }
         }
+        freshness.shareChanges(preferredIndex == 0);
+    }
+
+    /** A server without a contextCSN that has never been used may be new, rather than hide the attribute. */
+    private boolean mayBeRefilling(Server server) throws LDAPException {
+        return !server.hasBeenUsed
+                && readChangeNumbers(server.pool).isEmpty()
+                && !readChangeNumbers(servers.get(preferredIndex).pool).isEmpty();
+    }
+
+    /** Trusts the servers with the content that they have now. Blocks. */
+    void acceptServers() {
+        freshness.acceptServers();
+        servers.forEach(server -> server.judgment = null);
     }
 
     /**
-     * Returns the newest contextCSN at or above {@code baseName}. It is empty until OpenLDAP's first refresh ends, and
-     * for servers without one.
+     * Returns the contextCSN at or above {@code baseName}. It is empty until OpenLDAP's first refresh ends, and for
+     * servers without one.
      */
-    private static String readChangeNumber(LDAPInterface server, String baseName) throws LDAPException {
+    private ChangeNumbers readChangeNumbers(LDAPInterface server) throws LDAPException {
         try {
             for (DN name = new DN(baseName); name != null; name = name.getParent()) {
                 Entry entry = server.getEntry(name.toString(), CHANGE_NUMBER_ATTRIBUTE);
                 if (entry != null && entry.hasAttribute(CHANGE_NUMBER_ATTRIBUTE)) {
-                    return Collections.max(LdapLookup.listValues(entry, CHANGE_NUMBER_ATTRIBUTE));
+                    return ChangeNumbers.parseValues(LdapEntries.listValues(entry, CHANGE_NUMBER_ATTRIBUTE));
                 }
             }
         } catch (LDAPException failure) {
-            // A server may refer a name above its suffix to another server.
-            if (!failure.getResultCode().equals(ResultCode.REFERRAL)) {
+            // A server may refuse to read the entries above baseName, or refer them to another server.
+            if (failure.getResultCode().isClientSideResultCode()) {
                 throw failure;
             }
         }
-        return "";
+        return ChangeNumbers.NONE;
     }
 
     boolean checkPassword(String entryName, String password) throws IOException {

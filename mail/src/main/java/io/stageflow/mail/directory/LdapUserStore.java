@@ -7,10 +7,12 @@ import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResult;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.SimpleBindRequest;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.LdapAccounts;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -53,7 +55,7 @@ public final class LdapUserStore implements UserStore {
                             List.of(mailboxAttribute, quotaAttribute, CREATION_ATTRIBUTE),
                             idAttributes,
                             VERSION_ATTRIBUTES,
-                            LdapLookup.GROUP_ATTRIBUTES)
+                            LdapEntries.GROUP_ATTRIBUTES)
                     .flatMap(List::stream)
                     .toArray(String[]::new);
             return new SearchRequest(baseName, SearchScope.SUB, filter.replace("%s", addressPattern), attributes);
@@ -80,6 +82,7 @@ public final class LdapUserStore implements UserStore {
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
             3, Thread.ofPlatform().name("directory-registry-", 0).daemon().factory());
     private volatile @Nullable LdapAccounts accounts;
+    private volatile @Nullable AccountRegistry registry;
     private volatile boolean isScanComplete;
 
     public LdapUserStore(Options options) {
@@ -91,22 +94,59 @@ public final class LdapUserStore implements UserStore {
             Filter.create(options.filter());
             probeRequest = options.createRequest("probe@stageflow.invalid");
             SimpleBindRequest bindRequest = new SimpleBindRequest(options.bindName(), options.bindPassword());
-            allServers.add(new LdapServers(options.urls(), bindRequest, probeRequest.getBaseDN()));
+            allServers.add(createServers(options.urls(), bindRequest, ""));
             for (String url : options.referralUrls()) {
-                allServers.add(new LdapServers(List.of(url), bindRequest, probeRequest.getBaseDN()));
+                allServers.add(createServers(List.of(url), bindRequest, url));
             }
         } catch (LDAPException failure) {
             throw new IllegalArgumentException(failure.getMessage(), failure);
         }
     }
 
+    private LdapServers createServers(List<String> urls, SimpleBindRequest bindRequest, String noteSuffix)
+            throws LDAPException {
+        return new LdapServers(
+                urls,
+                bindRequest,
+                probeRequest.getBaseDN(),
+                change -> Objects.requireNonNull(registry, "the store is not started")
+                        .updateNote("ldap-changes:" + noteSuffix, change));
+    }
+
     @Override
     public void startStore(AccountRegistry registry, Metrics metrics) {
-        accounts = new LdapAccounts(registry, options.referralUrls());
+        this.registry = registry;
+        accounts = new LdapAccounts(registry, options.referralUrls(), this::containsEntry);
         scheduler.scheduleWithFixedDelay(registry::tryReadChanges, 0, 1, TimeUnit.SECONDS);
-        scheduler.scheduleWithFixedDelay(
-                () -> allServers.getFirst().probeEarlierServers(probeRequest), 5, 5, TimeUnit.SECONDS);
+        scheduler.scheduleWithFixedDelay(this::probeDirectory, 0, 5, TimeUnit.SECONDS);
         scheduler.scheduleWithFixedDelay(this::scanIfNeeded, 0, 5, TimeUnit.SECONDS);
+    }
+
+    /** Trusts the servers with the content that they have now. Blocks. */
+    public void acceptServers() {
+        allServers.forEach(LdapServers::acceptServers);
+    }
+
+    /** See {@link LdapAccounts#acceptNewIds}. Blocks. */
+    public void acceptNewIds(boolean areSameUsers) {
+        getAccounts().acceptNewIds(areSameUsers);
+    }
+
+    private void probeDirectory() {
+        try {
+            allServers.forEach(servers -> servers.probeServers(probeRequest));
+            getAccounts().maintainIdSample();
+        } catch (RuntimeException failure) {
+            LOGGER.debug("The probe of the LDAP directory failed: {}", failure.toString());
+        }
+    }
+
+    private boolean containsEntry(String entryId) {
+        try {
+            return containsAccount(entryId);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     @Override
@@ -193,7 +233,7 @@ public final class LdapUserStore implements UserStore {
         List<LdapAccounts.User> users = new ArrayList<>();
         for (Entry entry : page.getSearchEntries()) {
             try {
-                if (LdapLookup.isUser(entry)) {
+                if (LdapEntries.isUser(entry)) {
                     users.add(identifyEntry(entry));
                 }
             } catch (IllegalArgumentException failure) {
@@ -209,7 +249,7 @@ public final class LdapUserStore implements UserStore {
 
     /** Sorted, because the values of an attribute have no order. */
     private List<String> listAddresses(Entry entry) {
-        return LdapLookup.listValues(entry, options.mailboxAttribute()).stream()
+        return LdapEntries.listValues(entry, options.mailboxAttribute()).stream()
                 .map(Addresses::normalizeAddress)
                 .sorted()
                 .toList();
@@ -243,12 +283,12 @@ public final class LdapUserStore implements UserStore {
 
     private final class LdapUser implements User {
         private final Entry entry;
-        private final LdapServers servers;
+        private final LdapServers.Source source;
         private final LdapAccounts.User identity;
 
         LdapUser(LdapLookup.Match match) {
             this.entry = match.entry();
-            this.servers = match.servers();
+            this.source = match.source();
             this.identity = identifyEntry(entry);
         }
 
@@ -277,23 +317,28 @@ public final class LdapUserStore implements UserStore {
         @Override
         public long getCredentialVersion() {
             List<String> versions = VERSION_ATTRIBUTES.stream()
-                    .flatMap(attribute -> LdapLookup.listValues(entry, attribute).stream())
+                    .flatMap(attribute -> LdapEntries.listValues(entry, attribute).stream())
                     .toList();
             return versions.isEmpty() ? 0 : MurmurHash2.hash64(identity.entryId() + versions);
         }
 
         @Override
         public boolean checkPassword(String password) throws IOException {
-            return servers.checkPassword(entry.getDN(), password);
+            return source.servers().checkPassword(entry.getDN(), password);
         }
 
         @Override
         public @Nullable String findCachedMailbox() {
-            return getAccounts().findCachedMailbox(identity);
+            return source.isCurrent() ? getAccounts().findCachedMailbox(identity) : null;
         }
 
         @Override
         public String resolveMailbox() {
+            if (!source.isCurrent() && getAccounts().hasLostAddress(identity)) {
+                throw new UnavailableException(
+                        "an address of the LDAP entry %s has had a later owner, and the replica may be outdated"
+                                .formatted(entry.getDN()));
+            }
             return getAccounts().resolveMailbox(identity);
         }
 

@@ -8,6 +8,7 @@ import io.stageflow.mail.proto.RegistryRoot;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +31,14 @@ public final class LdapAccounts {
 
     private final AccountRegistry registry;
     private final List<String> serverUrls;
+    private final Predicate<String> entryExists;
+    private final LdapIdSample idSample;
     private final AtomicReferenceArray<@Nullable CachedMailbox> cache = new AtomicReferenceArray<>(CACHE_SLOT_COUNT);
 
-    public LdapAccounts(AccountRegistry registry, List<String> referralUrls) {
+    /** {@code entryExists} takes an entry's id, and throws unless the directory's answer is certain. */
+    public LdapAccounts(AccountRegistry registry, List<String> referralUrls, Predicate<String> entryExists) {
+        this.entryExists = entryExists;
+        this.idSample = new LdapIdSample(registry, entryExists);
         this.registry = registry;
         this.serverUrls = Stream.concat(Stream.of(""), referralUrls.stream()).toList();
     }
@@ -59,6 +65,7 @@ public final class LdapAccounts {
         }
         String mailbox = value.toStringUtf8();
         user.addresses().forEach(address -> recordAddress(user, address, mailbox));
+        idSample.offerId(user.entryId());
         cache.set(getSlotIndex(user), new CachedMailbox(user.entryId(), user.addresses(), mailbox));
         return mailbox;
     }
@@ -67,6 +74,30 @@ public final class LdapAccounts {
         registry.recordedNames.addNames(List.of(getRegisterName(user)));
         registry.updateHistory(user.addresses().getFirst(), history -> history.add(createAssignment(user, mailbox)));
         registry.getRegister(getRegisterName(user)).updateValue(_ -> ByteString.copyFromUtf8(mailbox));
+    }
+
+    /** Whether another entry is the last recorded user of an address that {@code user} had before. */
+    public boolean hasLostAddress(User user) {
+        return user.addresses().stream()
+                .map(this::readHistory)
+                .anyMatch(history -> findMailbox(history, user).isPresent()
+                        && endsWithEntry(history)
+                        && !history.getLast().getEntryId().equals(user.entryId()));
+    }
+
+    public void maintainIdSample() {
+        idSample.maintainSample();
+    }
+
+    /**
+     * Ends the wait after the directory's ids have changed. With {@code areSameUsers}, a scan gives each entry the
+     * mailbox of the entry that it replaces; otherwise the entries get empty ones.
+     */
+    public void acceptNewIds(boolean areSameUsers) {
+        idSample.acceptNewIds(areSameUsers);
+        if (areSameUsers) {
+            registry.updateRoot(RegistryRoot.Builder::clearLdapScannedUrls);
+        }
     }
 
     /** Whether a scan has read all of this node's servers. */
@@ -81,9 +112,15 @@ public final class LdapAccounts {
 
     /** Binds the mail that is stored under the addresses of {@code users} to their entries, and renews the lease. */
     public void recordScannedUsers(List<User> users) {
+        boolean isRenumbered = idSample.readRenumberingEpochMillis() != 0;
         AccountRegistry.runConcurrently(users, user -> {
-            if (findAddressWithMail(user).isPresent()) {
-                resolveMailbox(user);
+            try {
+                if (findAddressWithMail(user).isPresent()
+                        || (isRenumbered && findPredecessorMailbox(user).isPresent())) {
+                    resolveMailbox(user);
+                }
+            } catch (UnknownAccountException _) {
+                // The entry waits for the operator, and each lookup reports that.
             }
         });
         registry.scanLease.renewLease();
@@ -123,7 +160,55 @@ public final class LdapAccounts {
         return !history.isEmpty() && !history.getLast().getEntryId().isEmpty();
     }
 
+    private List<Assignment> readHistory(String address) {
+        return AccountRegistry.decodeHistory(registry.getRegister(address).readValue());
+    }
+
+    /** Returns the mailbox with mail of a deleted entry that was the last user of an address of {@code user}. */
+    private Optional<String> findPredecessorMailbox(User user) {
+        return user.addresses().stream()
+                .map(this::readHistory)
+                .filter(history ->
+                        endsWithEntry(history) && findMailbox(history, user).isEmpty())
+                .map(List::getLast)
+                .filter(last -> registry.countMessages(last.getMailbox()) > 0 && !entryExists.test(last.getEntryId()))
+                .map(Assignment::getMailbox)
+                .findFirst();
+    }
+
+    /** Returns the predecessor's mailbox if only the id is new. Throws if that is in doubt. */
+    private Optional<String> findContinuedMailbox(User user) {
+        Optional<String> mailbox = findPredecessorMailbox(user);
+        if (mailbox.isEmpty()) {
+            return mailbox;
+        }
+        long renumberingMillis = idSample.readRenumberingEpochMillis();
+        if (user.createdEpochMillis() <= renumberingMillis && renumberingMillis != 0) {
+            if (user.modifiedEpochMillis() != 0 && user.modifiedEpochMillis() <= renumberingMillis) {
+                return mailbox;
+            }
+            throw UnknownAccountException.createForEntry(
+                    user.addresses().getFirst(), mailbox.get(), "it was modified after the ids changed");
+        }
+        if (idSample.haveIdsChanged()) {
+            throw UnknownAccountException.createForEntry(
+                    user.addresses().getFirst(),
+                    mailbox.get(),
+                    "most known ids have disappeared ('directory accept-ids' decides for all entries)");
+        }
+        return Optional.empty();
+    }
+
     private String assignMailbox(User user) {
+        Optional<String> continuedMailbox = findContinuedMailbox(user);
+        if (continuedMailbox.isPresent()) {
+            registry.updateHistory(user.addresses().getFirst(), history -> {
+                if (findMailbox(history, user).isEmpty()) {
+                    history.add(createAssignment(user, continuedMailbox.get()));
+                }
+            });
+            return continuedMailbox.get();
+        }
         boolean mayOwnStoredMail = mayOwnStoredMail(user);
         String address = mayOwnStoredMail && user.addresses().size() > 1
                 ? findAddressWithMail(user).orElse(user.addresses().getFirst())

@@ -1,14 +1,28 @@
 package io.stageflow.mail.registry;
 
-/** A line without an id does not identify its account. Clients get a temporary error until the operator decides. */
+import org.jspecify.annotations.Nullable;
+
+/** The directory does not identify the account of a user. Clients get a temporary error until the operator decides. */
 public final class UnknownAccountException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final String candidateMailbox;
 
     UnknownAccountException(String address, String candidateMailbox) {
-        super(describeDecision(address, candidateMailbox), null, false, false);
+        this(describeDecision(address, candidateMailbox), null, candidateMailbox);
+    }
+
+    private UnknownAccountException(String message, @Nullable Throwable cause, String candidateMailbox) {
+        super(message, cause, false, false);
         this.candidateMailbox = candidateMailbox;
+    }
+
+    static UnknownAccountException createForEntry(String address, String candidateMailbox, String reason) {
+        return new UnknownAccountException(
+                "the LDAP entry of address=%s has a new id, and %2$s. For the same person, run 'directory attach %1$s %3$s'; for a new one, run 'directory detach %1$s'"
+                        .formatted(address, reason, candidateMailbox),
+                null,
+                candidateMailbox);
     }
 
     /** Returns the mailbox that the user has if it is the same person, or an empty string if that is unknown. */

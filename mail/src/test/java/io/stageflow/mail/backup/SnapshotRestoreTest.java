@@ -386,7 +386,7 @@ class SnapshotRestoreTest {
                     "mail",
                     "description",
                     LdapUserStore.DEFAULT_ID_ATTRIBUTES)));
-            await().until(new LdapAccounts(registry, List.of())::isScanComplete);
+            await().until(new LdapAccounts(registry, List.of(), _ -> true)::isScanComplete);
         }
 
         Cluster(UserStore store) {

@@ -3,21 +3,29 @@ package io.stageflow.mail.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.unboundid.ldap.listener.InMemoryDirectoryServer;
 import com.unboundid.ldap.listener.InMemoryDirectoryServerConfig;
 import com.unboundid.ldap.listener.InMemoryListenerConfig;
+import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchScope;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class LdapFailbackTest {
+    private static final SearchRequest PROBE =
+            new SearchRequest("o=test", SearchScope.SUB, Filter.createPresenceFilter("objectClass"));
+
+    /** The registry's note, which outlasts a node's restart. */
+    private final AtomicReference<ByteString> sharedValue = new AtomicReference<>(ByteString.EMPTY);
+
     @Test
     void returnsToARebuiltServerOnlyAfterItHasCaughtUp() throws Exception {
         SearchRequest request = new SearchRequest("o=test", SearchScope.SUB, "(objectClass=*)");
@@ -30,16 +38,17 @@ class LdapFailbackTest {
                                 "ldap://127.0.0.1:" + primary.getListenPort(),
                                 "ldap://127.0.0.1:" + replica.getListenPort()),
                         null,
-                        "o=test")) {
+                        "o=test",
+                        sharedValue::updateAndGet)) {
             replica.add("dn: o=test", "objectClass: top", "cn: replica", "contextCSN: 2");
             assertThat(servers.runOperation(readName)).isEqualTo("replica");
             primary.add("dn: o=test", "objectClass: top", "cn: primary");
             for (String nextChangeNumber : List.of("1", "2")) {
-                servers.probeEarlierServers(request);
+                servers.probeServers(request);
                 assertThat(servers.runOperation(readName)).isEqualTo("replica");
                 primary.modify("o=test", new Modification(ModificationType.REPLACE, "contextCSN", nextChangeNumber));
             }
-            servers.probeEarlierServers(request);
+            servers.probeServers(request);
             assertThat(servers.runOperation(readName)).isEqualTo("primary");
         }
     }
@@ -56,13 +65,16 @@ class LdapFailbackTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "CG5", message = "server after a start")
     void skipsARefillingFirstServerAfterAStart() throws Exception {
         try (InMemoryDirectoryServer first = startServer();
                 InMemoryDirectoryServer second = startServer();
                 LdapServers servers = createServers(first, second)) {
-            first.add("dn: o=test", "objectClass: top", "cn: first");
+            first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 1");
             second.add("dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1");
+            try (LdapServers earlierProcess = createServers(first, second)) {
+                earlierProcess.probeServers(PROBE);
+            }
+            removeChangeNumber(first);
             assertThat(readServerName(servers)).as("server after a start").isEqualTo("second");
             second.shutDown(true);
             assertThatThrownBy(() -> readServerName(servers)).isInstanceOf(IOException.class);
@@ -82,7 +94,54 @@ class LdapFailbackTest {
             removeChangeNumber(first);
             assertThat(readServerName(servers)).isEqualTo("second");
             removeChangeNumber(second);
-            assertThat(readServerName(servers)).as("no server has a contextCSN").isEqualTo("second");
+            assertThatThrownBy(() -> readServerName(servers))
+                    .as("no server has a contextCSN")
+                    .hasMessageContaining("accept-servers");
+            servers.acceptServers();
+            assertThat(readServerName(servers)).isEqualTo("second");
+        }
+    }
+
+    @Test
+    void comparesTheChangesOfEachProvider() throws Exception {
+        try (InMemoryDirectoryServer first = startServer();
+                InMemoryDirectoryServer second = startServer();
+                LdapServers servers = createServers(first, second)) {
+            first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 3#0#001#0");
+            second.add(
+                    "dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1#0#001#0", "contextCSN: 2#0#002#0");
+            servers.probeServers(PROBE);
+            assertThat(readServerName(servers))
+                    .as("replication may take one round")
+                    .isEqualTo("first");
+
+            servers.probeServers(PROBE);
+            assertThatThrownBy(() -> readServerName(servers)).isInstanceOf(IOException.class);
+
+            second.modify("o=test", new Modification(ModificationType.REPLACE, "contextCSN", "3#0#001#0", "2#0#002#0"));
+            servers.probeServers(PROBE);
+            assertThat(readServerName(servers)).isEqualTo("second");
+        }
+    }
+
+    @Test
+    void usesNoStalledReplicaAfterTheFirstServerFails() throws Exception {
+        try (InMemoryDirectoryServer first = startServer();
+                InMemoryDirectoryServer second = startServer();
+                LdapServers servers = createServers(first, second);
+                LdapServers laterProcess = createServers(first, second)) {
+            first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 2");
+            second.add("dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1");
+            servers.probeServers(PROBE);
+            first.shutDown(true);
+
+            assertThatThrownBy(() -> readServerName(servers)).isInstanceOf(IOException.class);
+            assertThatThrownBy(() -> readServerName(laterProcess)).isInstanceOf(IOException.class);
+
+            servers.acceptServers();
+            laterProcess.probeServers(PROBE);
+            laterProcess.probeServers(PROBE);
+            assertThat(readServerName(laterProcess)).isEqualTo("second");
         }
     }
 
@@ -106,12 +165,13 @@ class LdapFailbackTest {
         return servers.runOperation(pool -> pool.getEntry("o=test").getAttributeValue("cn"));
     }
 
-    private static LdapServers createServers(InMemoryDirectoryServer first, InMemoryDirectoryServer second)
+    private LdapServers createServers(InMemoryDirectoryServer first, InMemoryDirectoryServer second)
             throws LDAPException {
         return new LdapServers(
                 List.of("ldap://127.0.0.1:" + first.getListenPort(), "ldap://127.0.0.1:" + second.getListenPort()),
                 null,
-                "ou=users,o=test");
+                "ou=users,o=test",
+                sharedValue::updateAndGet);
     }
 
     private static InMemoryDirectoryServer startServer() throws LDAPException {

@@ -22,7 +22,7 @@ class LdapFormerMailboxTest {
     private final TestCluster cluster = new TestCluster();
 
     private final AccountRegistry registry = new AccountRegistry(cluster, () -> 0);
-    private final LdapAccounts accounts = new LdapAccounts(registry, List.of());
+    private final LdapAccounts accounts = new LdapAccounts(registry, List.of(), _ -> true);
     private final AccountLookup lookup = new AccountLookup(registry, null);
 
     @BeforeEach

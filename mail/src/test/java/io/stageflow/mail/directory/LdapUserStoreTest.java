@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.TestProcess;
 import io.stageflow.mail.directory.UserDirectory.Account;
+import io.stageflow.mail.proto.LdapIdRecord;
 import io.stageflow.mail.proto.RegisterImage;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.LdapAccounts;
@@ -30,6 +32,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs against OpenLDAP. */
 class LdapUserStoreTest {
@@ -37,6 +41,9 @@ class LdapUserStoreTest {
 
     @TempDir
     Path testDirectory;
+
+    /** The one that was opened last. */
+    private LdapUserStore store;
 
     @AutoClose
     private final TestCluster cluster = new TestCluster();
@@ -139,9 +146,11 @@ class LdapUserStoreTest {
         Server replica = new Server("");
         try (TestProcess _ = replica.startProcess()) {
             StoredDirectory directory = openDirectory(List.of(primary.url, replica.url), List.of(), "o=test");
-            assertThat(resolveMailboxes(directory, BOB)).isEmpty();
+            assertUnavailable(directory, BOB);
+            assertThat(resolveMailboxes(directory, "ann@a.test")).containsExactly("ann@a.test");
             try (TestProcess _ = primary.startProcess()) {
                 await().atMost(Duration.ofSeconds(30))
+                        .ignoreExceptions()
                         .untilAsserted(() ->
                                 assertThat(resolveMailboxes(directory, BOB)).containsExactly(BOB));
             }
@@ -150,7 +159,6 @@ class LdapUserStoreTest {
 
     /** An empty result is a 550. Either the mailbox or a temporary failure would be correct. */
     @Test
-    @ExpectedFailure(issue = "CM6", message = "permanent refusal of a user that only the replica lacks")
     void doesNotRefuseAUserThatALaggingReplicaLacks() throws IOException {
         Server primary = new Server("", formatUser("bob"));
         Server replica = new Server("");
@@ -175,7 +183,8 @@ class LdapUserStoreTest {
     void treatsARefusedBindAsAFailedLogin() throws Exception {
         Server server = new Server("disallow bind_simple");
         try (TestProcess _ = server.startProcess();
-                LdapServers servers = new LdapServers(List.of(server.url), null, "o=test")) {
+                LdapServers servers = new LdapServers(
+                        List.of(server.url), null, "o=test", change -> change.apply(ByteString.EMPTY))) {
             assertThat(servers.checkPassword("cn=ann,o=test", "secret")).isFalse();
         }
     }
@@ -301,7 +310,7 @@ class LdapUserStoreTest {
     void recordsARenamedEntryAsTheLastUserOfItsNewAddress() {
         AccountRegistry registry = new AccountRegistry(cluster, () -> 0);
         registry.readChanges();
-        LdapAccounts accounts = new LdapAccounts(registry, List.of());
+        LdapAccounts accounts = new LdapAccounts(registry, List.of(), _ -> true);
         accounts.completeScan();
         cluster.deliverMessage(accounts.resolveMailbox(new LdapAccounts.User("first", List.of(BOB), 1, 1)));
         String mailbox = accounts.resolveMailbox(new LdapAccounts.User("second", List.of("carol@a.test"), 1, 1));
@@ -337,6 +346,94 @@ class LdapUserStoreTest {
             assertThat(directory.authenticate("team@a.test", "secret").join()).isEmpty();
             assertThat(directory.authenticate("robert@a.test", "secret").join().map(FileUserStoreTest::removeVersion))
                     .contains(new Account(BOB, 0));
+        }
+    }
+
+    @Test
+    void expandsEveryKindOfGroupCompletelyOrNotAtAll() throws IOException {
+        Server server = new Server(
+                """
+                include /etc/ldap/schema/dyngroup.schema
+                attributeoptions range=
+                objectclass ( 1.2.840.113556.1.5.8 NAME 'group' SUP top STRUCTURAL MUST cn MAY member )
+                objectclass ( 1.1.2.1 NAME 'team' SUP top STRUCTURAL MUST cn )
+                objectclass ( 1.1.2.2 NAME 'mailingList' SUP top STRUCTURAL MUST cn )""",
+                formatUser("bob", "mailLocalAddress: @a.test"),
+                formatEntry(
+                        "dynamic",
+                        "groupOfURLs",
+                        "mail: dynamic@a.test",
+                        "memberURL: ldap:///o=test??sub?(sn=Example)"),
+                formatEntry("custom", "team", "mail: custom@a.test", "member: cn=nested,o=test"),
+                formatEntry("nested", "team", "member: cn=ann,o=test"),
+                formatEntry("ranged", "group", "mail: ranged@a.test", "member;range=0-1499: cn=ann,o=test"),
+                formatEntry("hidden", "mailingList", "mail: hidden@a.test"),
+                formatEntry(
+                        "external",
+                        "nisMailAlias",
+                        "mail: external@a.test",
+                        "member: cn=ann,o=test",
+                        "rfc822MailMember: x@b.test"),
+                formatEntry("remote", "groupOfURLs", "mail: remote@a.test", "memberURL: ldap://other.invalid/o=test"));
+        try (TestProcess _ = server.startProcess()) {
+            StoredDirectory directory = openDirectory(server.url);
+            assertThat(resolveMailboxes(directory, "dynamic@a.test")).containsExactlyInAnyOrder("ann@a.test", BOB);
+            assertThat(resolveMailboxes(directory, "custom@a.test")).containsExactly("ann@a.test");
+            Stream.of("ranged", "hidden", "external", "remote")
+                    .forEach(name -> assertUnavailable(directory, name + "@a.test"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void waitsForTheOperatorAfterAllIdsChange(boolean areSameUsers) throws Exception {
+        List<String> names = List.of("bob", "carol", "dave");
+        names.forEach(name -> cluster.deliverMessage(name + "@a.test"));
+        Server server =
+                new Server("", names.stream().map(LdapUserStoreTest::formatUser).toArray(String[]::new));
+        try (TestProcess _ = server.startProcess();
+                LDAPConnection administrator = server.connectAdministrator()) {
+            StoredDirectory directory = openDirectory(server.url);
+            awaitScan();
+            await().until(() ->
+                    LdapIdRecord.parseFrom(new AccountRegistry(cluster).updateNote("ldap-ids", value -> value))
+                                    .getSampleIdsCount()
+                            == names.size());
+            for (String name : names) {
+                administrator.delete("cn=" + name + ",o=test");
+                administrator.add(formatUser(name).split("\n", -1));
+            }
+            assertUnavailable(directory, BOB);
+            assertThat(resolveMailboxes(directory, "ann@a.test")).containsExactly("ann@a.test");
+
+            store.acceptNewIds(areSameUsers);
+            awaitScan();
+            replaceValue(administrator, "carol", "mail", "caroline@a.test");
+
+            assertThat(resolveMailboxes(directory, BOB).equals(List.of(BOB))).isEqualTo(areSameUsers);
+            assertThat(resolveMailboxes(directory, "caroline@a.test").equals(List.of("carol@a.test")))
+                    .isEqualTo(areSameUsers);
+        }
+    }
+
+    @Test
+    void deliversToNoFormerOwnerThatAnUnverifiedReplicaStillHas() throws Exception {
+        String formerBob = formatUser("bob", "entryUUID: 00000000-0000-4000-8000-000000000001");
+        Server primary = new Server("", formerBob);
+        Server replica = new Server("", formerBob);
+        try (TestProcess _ = replica.startProcess()) {
+            StoredDirectory directory = openDirectory(List.of(primary.url, replica.url), List.of(), "o=test");
+            try (TestProcess _ = primary.startProcess();
+                    LDAPConnection administrator = primary.connectAdministrator()) {
+                StoredDirectory primaryDirectory = openDirectory(primary.url);
+                cluster.deliverMessage(resolveMailboxes(primaryDirectory, BOB).getFirst());
+                administrator.delete("cn=bob,o=test");
+                administrator.add(formatUser("bob").split("\n", -1));
+                assertThat(resolveMailboxes(primaryDirectory, BOB))
+                        .singleElement()
+                        .isNotEqualTo(BOB);
+            }
+            assertUnavailable(directory, BOB);
         }
     }
 
@@ -481,7 +578,9 @@ class LdapUserStoreTest {
 
     private void awaitScan(String... referralUrls) {
         await().atMost(Duration.ofMinutes(1))
-                .until(new LdapAccounts(new AccountRegistry(cluster), List.of(referralUrls))::isScanComplete);
+                .until(
+                        new LdapAccounts(new AccountRegistry(cluster), List.of(referralUrls), _ -> true)
+                                ::isScanComplete);
     }
 
     private StoredDirectory openDirectory(String url) {
@@ -489,7 +588,7 @@ class LdapUserStoreTest {
     }
 
     private StoredDirectory openDirectory(List<String> urls, List<String> referralUrls, String baseName) {
-        return cluster.startDirectory(new LdapUserStore(new LdapUserStore.Options(
+        store = new LdapUserStore(new LdapUserStore.Options(
                 urls,
                 referralUrls,
                 "cn=ann,o=test",
@@ -498,7 +597,8 @@ class LdapUserStoreTest {
                 LdapUserStore.DEFAULT_FILTER,
                 "mail",
                 "description",
-                LdapUserStore.DEFAULT_ID_ATTRIBUTES)));
+                LdapUserStore.DEFAULT_ID_ATTRIBUTES));
+        return cluster.startDirectory(store);
     }
 
     private static List<String> resolveMailboxes(StoredDirectory directory, String address) {

@@ -84,7 +84,7 @@ class RegistryLossTest {
 
     @Test
     void returnsItsReplayedMailboxToAnLdapEntry() {
-        LdapAccounts accounts = new LdapAccounts(new AccountRegistry(cluster), List.of());
+        LdapAccounts accounts = new LdapAccounts(new AccountRegistry(cluster), List.of(), _ -> true);
         cluster.deliverMessage(accounts.resolveMailbox(new LdapAccounts.User("first", List.of(CAROL), 1, 1)));
         LdapAccounts.User secondUser = new LdapAccounts.User("second", List.of(CAROL), 2, 2);
         String mailbox = accounts.resolveMailbox(secondUser);

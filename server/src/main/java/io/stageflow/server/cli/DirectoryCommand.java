@@ -119,6 +119,33 @@ final class DirectoryCommand {
         return counts.usersWithoutIdCount() == 0 ? 0 : 1;
     }
 
+    @Command(name = "accept-servers", description = "Trust the LDAP servers with the entries that they have now.")
+    void acceptServers(@Mixin AdminOptions admin) throws IOException, InterruptedException {
+        admin.printResult(
+                admin.sendRequest("POST", "/directory/accept-servers", Map.of(), Boolean.class),
+                () -> System.out.println("All nodes use those servers within 10 s."));
+    }
+
+    @Command(name = "accept-ids", description = "Decide whose mail the LDAP entries get after their ids have changed.")
+    void acceptIds(
+            @Mixin AdminOptions admin,
+            @Parameters(
+                            paramLabel = "same-users|new-users",
+                            description = "Whether each entry keeps the mail of its address.")
+                    String decision)
+            throws IOException, InterruptedException {
+        if (!decision.matches("(same|new)-users")) {
+            throw new UserError("decision=%s must be same-users or new-users".formatted(decision));
+        }
+        admin.printResult(
+                admin.sendRequest(
+                        "POST",
+                        "/directory/accept-ids",
+                        Map.of("same_users", decision.equals("same-users")),
+                        Boolean.class),
+                () -> System.out.println("The ids are accepted."));
+    }
+
     @Command(name = "check", description = "Validate a user file, and show the users of some recipients.")
     void checkFile(
             @Option(
