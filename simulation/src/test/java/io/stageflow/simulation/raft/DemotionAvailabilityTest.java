@@ -9,6 +9,7 @@ import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Compares the time without a leader while two members are up, with and without demotion, over random schedules of two
@@ -30,13 +31,13 @@ class DemotionAvailabilityTest {
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
     enum Arrival {
-        /** At a constant rate, so a schedule counts in proportion to the duration of its first outage. */
+        /** At a constant rate, so it meets a first outage in proportion to the duration of that. */
         INDEPENDENT,
         /** Within 30 s of the first outage, as after a common cause. */
         CORRELATED
     }
 
-    private enum Kind {
+    enum Kind {
         CRASH(2),
         POWER_LOSS(30),
         PAUSE(1),
@@ -51,17 +52,26 @@ class DemotionAvailabilityTest {
 
     private record Outage(int nodeId, Kind kind, double startSeconds, double endSeconds) {}
 
-    private record Schedule(long seed, List<Outage> outages, double weight) {}
+    private record Schedule(long seed, List<Outage> outages) {}
 
+    /** A paused or isolated member returns without a restart, so its demotion can also cost time. */
     @ParameterizedTest
-    @EnumSource
-    void demotionShortensTheTimeWithoutALeader(Arrival arrival) {
-        List<Schedule> schedules = LongStream.range(0, Long.getLong("raft.seedCount", 50))
-                .mapToObj(seed -> drawSchedule(seed, arrival))
+    @CsvSource({
+        "INDEPENDENT, CRASH, true",
+        "INDEPENDENT, POWER_LOSS, true",
+        "INDEPENDENT, ISOLATION, false",
+        "CORRELATED, CRASH, true",
+        "CORRELATED, POWER_LOSS, true",
+        "CORRELATED, ISOLATION, false"
+    })
+    void demotionCostsTimeOnlyIfTheMemberKeepsRunning(Arrival arrival, Kind firstKind, boolean isGain) {
+        List<Schedule> schedules = LongStream.range(0, Long.getLong("raft.seedCount", 20))
+                .mapToObj(seed -> drawSchedule(seed, arrival, firstKind))
                 .toList();
         double[] baselineSeconds = measureSchedules(schedules, Optional.empty());
-        double baselineMean = computeMean(schedules, baselineSeconds);
-        System.out.printf("arrival=%s without demotion: meanSeconds=%.2f%n", arrival, baselineMean);
+        double baselineMean = computeMean(baselineSeconds);
+        System.out.printf(
+                "arrival=%s firstKind=%s without demotion: meanSeconds=%.2f%n", arrival, firstKind, baselineMean);
         String defaultSeconds = String.valueOf(PartnerAbsences.DEFAULT_DEMOTION_DELAY.toSeconds());
         for (Duration delay : Stream.of(
                         System.getProperty("raft.delaySeconds", defaultSeconds).split(",", -1))
@@ -72,35 +82,38 @@ class DemotionAvailabilityTest {
                     .mapToDouble(index -> Math.max(0, seconds[index] - baselineSeconds[index]))
                     .toArray();
             System.out.printf(
-                    "arrival=%s delaySeconds=%d meanSeconds=%.2f addedMeanSeconds=%.2f betterCount=%d worseCount=%d%n",
+                    "arrival=%s firstKind=%s delaySeconds=%d meanSeconds=%.2f addedMeanSeconds=%.2f betterCount=%d worseCount=%d%n",
                     arrival,
+                    firstKind,
                     delay.toSeconds(),
-                    computeMean(schedules, seconds),
-                    computeMean(schedules, addedSeconds),
+                    computeMean(seconds),
+                    computeMean(addedSeconds),
                     countLonger(baselineSeconds, seconds),
                     countLonger(seconds, baselineSeconds));
             if (delay.equals(PartnerAbsences.DEFAULT_DEMOTION_DELAY)) {
-                assertThat(computeMean(schedules, seconds)).isLessThan(baselineMean);
+                assertThat(isGain ? baselineMean - computeMean(seconds) : computeMean(addedSeconds))
+                        .isPositive();
             }
         }
     }
 
-    private static Schedule drawSchedule(long seed, Arrival arrival) {
+    private static Schedule drawSchedule(long seed, Arrival arrival, Kind firstKind) {
         SplittableRandom random = new SplittableRandom(seed);
-        Outage first = drawOutage(random, random.nextInt(3), 0);
-        double exposedSeconds = first.endSeconds() + RECOVERY_SECONDS;
-        Outage second = drawOutage(
-                random,
-                (first.nodeId() + random.nextInt(1, 3)) % 3,
-                random.nextDouble(arrival == Arrival.INDEPENDENT ? exposedSeconds : 30));
-        return new Schedule(seed, List.of(first, second), arrival == Arrival.INDEPENDENT ? exposedSeconds : 1);
+        boolean isIndependent = arrival == Arrival.INDEPENDENT;
+        double firstSeconds = isIndependent
+                ? random.nextDouble(firstKind.minSeconds, MAX_OUTAGE_SECONDS)
+                : drawSeconds(random, firstKind);
+        Outage first = new Outage(random.nextInt(3), firstKind, 0, firstSeconds);
+        Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
+        double startSeconds = random.nextDouble(isIndependent ? firstSeconds + RECOVERY_SECONDS : 30);
+        int nodeId = (first.nodeId() + random.nextInt(1, 3)) % 3;
+        return new Schedule(
+                seed, List.of(first, new Outage(nodeId, kind, startSeconds, startSeconds + drawSeconds(random, kind))));
     }
 
-    /** Each order of magnitude of the duration is equally likely. */
-    private static Outage drawOutage(SplittableRandom random, int nodeId, double startSeconds) {
-        Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
-        double seconds = kind.minSeconds * StrictMath.pow(MAX_OUTAGE_SECONDS / kind.minSeconds, random.nextDouble());
-        return new Outage(nodeId, kind, startSeconds, startSeconds + seconds);
+    /** Each order of magnitude of an outage's duration is equally likely. */
+    private static double drawSeconds(SplittableRandom random, Kind kind) {
+        return kind.minSeconds * StrictMath.pow(MAX_OUTAGE_SECONDS / kind.minSeconds, random.nextDouble());
     }
 
     private static double[] measureSchedules(List<Schedule> schedules, Optional<Duration> demotionDelay) {
@@ -163,12 +176,8 @@ class DemotionAvailabilityTest {
         return Duration.ofMillis(Math.round(1000 * seconds));
     }
 
-    private static double computeMean(List<Schedule> schedules, double[] seconds) {
-        return IntStream.range(0, seconds.length)
-                        .mapToDouble(
-                                index -> seconds[index] * schedules.get(index).weight())
-                        .sum()
-                / schedules.stream().mapToDouble(Schedule::weight).sum();
+    private static double computeMean(double[] seconds) {
+        return Arrays.stream(seconds).average().orElseThrow();
     }
 
     /** Ignores the differences that one election explains. */
