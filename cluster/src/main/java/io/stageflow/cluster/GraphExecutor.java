@@ -70,12 +70,7 @@ public final class GraphExecutor {
                 requirements,
                 new PartnerClocks(environment, rpc, membership));
         context = new ExecutionContext(environment, log, pipeline, outputs, router);
-        source = new DurableSource(
-                context,
-                graph,
-                requirements,
-                new OutcomeReader(environment, membership, groups),
-                membership.getPeerHealth());
+        source = new DurableSource(context, graph, requirements, new OutcomeReader(environment, membership, groups));
         membership.getPeerHealth().setOverloadSignal(source::isOverloaded);
         outboxSender = new OutboxSender(environment, groups, forwarder, outputs, graph);
         stateMachine.setOutboxListener(outboxSender::onItemAdded);

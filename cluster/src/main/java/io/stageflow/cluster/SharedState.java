@@ -14,8 +14,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Carries an application's advisory states on every fifth heartbeat to each partner. A node that lacks CPU ignores
- * them. Owned by the event loop.
+ * Carries an application's advisory states on every fifth heartbeat to each partner. A node that lacks CPU neither
+ * produces nor reads them. Owned by the event loop.
  */
 public final class SharedState implements Membership.HeartbeatExtension {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -43,7 +43,9 @@ public final class SharedState implements Membership.HeartbeatExtension {
 
     @Override
     public ByteString createPayload(int partnerNodeId) {
-        return updatedPartnerIds.add(partnerNodeId) ? payload : ByteString.EMPTY;
+        return !membership.getPeerHealth().isStarved(partnerNodeId) && updatedPartnerIds.add(partnerNodeId)
+                ? payload
+                : ByteString.EMPTY;
     }
 
     @Override
@@ -57,6 +59,9 @@ public final class SharedState implements Membership.HeartbeatExtension {
     }
 
     private void updatePayload() {
+        if (membership.getPeerHealth().isLocalCpuSlow()) {
+            return;
+        }
         ApplicationStates.Builder states = ApplicationStates.newBuilder();
         producers.forEach((name, producer) -> {
             byte[] state = producer.get();

@@ -188,6 +188,9 @@ public final class SimulatedMachine<N> {
     /** Multiplies the CPU time of all tasks by {@code factor}. */
     public void setCpuSlowdown(double factor) {
         cpuSlowdown = factor;
+        if (process != null) {
+            process.reportAvailableCores();
+        }
     }
 
     public void shiftWallClock(Duration offset) {

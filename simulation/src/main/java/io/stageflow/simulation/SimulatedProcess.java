@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@link NodeEnvironment} of one process. Its event loop runs one task at a time, and each task costs CPU time. */
 public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     static final long TASK_CPU_NANOS = 2_000;
+    private static final Duration METER_INTERVAL = Duration.ofMillis(200);
 
     private final class ScheduledTask implements Timer {
         private @Nullable Runnable task;
@@ -59,6 +60,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     private final Runnable wakeup = this::runNextTask;
     private boolean isAlive = true;
     private boolean isPaused;
+    private boolean isMeterScheduled;
     private boolean isDiskStalled;
     private boolean isWakeupScheduled;
     private boolean isOnEventLoop;
@@ -73,6 +75,22 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
         this.sharedCores = machine.sharesCores ? new SharedCores(simulation, this, machine.coreCount) : null;
         executors.add(new SimulatedExecutor(simulation, this, machine.coreCount, () -> 0, () -> isPaused));
         this.store = WriteBackStore.create(machine.getKeyValueStore(), this);
+        reportAvailableCores();
+    }
+
+    /** A slowed process also evaluates its starvation outside the event loop, as the CPU meter of a real one does. */
+    void reportAvailableCores() {
+        loadMonitor.starvation.recordCpu(machine.coreCount / machine.cpuSlowdown, 0);
+        if (machine.cpuSlowdown > 1 && isAlive && !isMeterScheduled) {
+            isMeterScheduled = true;
+            simulation.schedule(METER_INTERVAL, () -> {
+                isMeterScheduled = false;
+                if (!isPaused) {
+                    loadMonitor.starvation.evaluate(getNanoTime());
+                }
+                reportAvailableCores();
+            });
+        }
     }
 
     /**

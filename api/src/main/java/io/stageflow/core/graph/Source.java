@@ -21,14 +21,17 @@ public interface Source<I> {
     /** Returns the number of concurrent requests that saturates the node. */
     int getWindowSize();
 
-    /** Whether other nodes need most of this node's CPU, so that a front end should spend little even on refusals. */
+    /**
+     * Whether the node has only the CPU for the work that no other node can do. It admits nothing, and a front end
+     * should refuse its clients as cheaply as it can. Thread-safe.
+     */
     default boolean isCpuStarved() {
         return false;
     }
 
-    /** Whether commits may be waiting for this node, because a node that shares a partition with it is slow or down. */
-    default boolean isNeededForMajority() {
-        return true;
+    /** Whether the node is starved and that work is late, so that even refusals should pause. Thread-safe. */
+    default boolean mustYieldCpu() {
+        return false;
     }
 
     /**

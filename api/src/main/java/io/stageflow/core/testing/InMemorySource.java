@@ -41,6 +41,7 @@ public final class InMemorySource<I> implements Source<I> {
     private final Queue<HeldCommit<I>> heldCommits = new ArrayDeque<>();
     private boolean isHoldingCommits;
     private volatile double load;
+    private volatile boolean isCpuStarved;
     private volatile CompletableFuture<Void> writeResult = CompletableFuture.completedFuture(null);
 
     InMemorySource(InMemoryRuntime<?> runtime, Graph.SourceVertex<I> vertex) {
@@ -72,6 +73,15 @@ public final class InMemorySource<I> implements Source<I> {
 
     public void setLoad(double load) {
         this.load = load;
+    }
+
+    public void setCpuStarved(boolean isCpuStarved) {
+        this.isCpuStarved = isCpuStarved;
+    }
+
+    @Override
+    public boolean isCpuStarved() {
+        return isCpuStarved;
     }
 
     /** Sets the result of {@link #checkKey} for {@code key}. */

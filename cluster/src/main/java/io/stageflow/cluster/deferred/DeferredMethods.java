@@ -17,21 +17,26 @@ import io.stageflow.cluster.rpc.RpcMethod;
 final class DeferredMethods {
     static final RpcMethod<CoverageRequest, CoverageStatus> GET_COVERAGE =
             new RpcMethod<>(100, "deferred.getCoverage", CoverageRequest.parser(), CoverageStatus.parser());
-    static final RpcMethod<ProcessRangeRequest, ProcessRangeResponse> PROCESS_RANGE =
-            new RpcMethod<>(101, "deferred.processRange", ProcessRangeRequest.parser(), ProcessRangeResponse.parser());
-    static final RpcMethod<StoreResultsRequest, StoreResultsResponse> STORE_RESULTS =
-            new RpcMethod<>(102, "deferred.storeResults", StoreResultsRequest.parser(), StoreResultsResponse.parser());
+    static final RpcMethod<ProcessRangeRequest, ProcessRangeResponse> PROCESS_RANGE = new RpcMethod<>(
+                    101, "deferred.processRange", ProcessRangeRequest.parser(), ProcessRangeResponse.parser())
+            .asReplaceable();
+    static final RpcMethod<StoreResultsRequest, StoreResultsResponse> STORE_RESULTS = new RpcMethod<>(
+                    102, "deferred.storeResults", StoreResultsRequest.parser(), StoreResultsResponse.parser())
+            .asReplaceable();
     static final RpcMethod<ResultQueryRequest, ResultQueryResponse> QUERY_RESULTS = new RpcMethod<>(
-            103,
-            "deferred.queryResults",
-            ResultQueryRequest.parser(),
-            ResultQueryResponse.parser(),
-            /* isReadOnly= */ true);
+                    103,
+                    "deferred.queryResults",
+                    ResultQueryRequest.parser(),
+                    ResultQueryResponse.parser(),
+                    /* isReadOnly= */ true)
+            .asReplaceable();
 
-    static final RpcMethod<EarlyResultsRequest, EarlySequences> STORE_EARLY_RESULTS =
-            new RpcMethod<>(108, "deferred.storeEarlyResults", EarlyResultsRequest.parser(), EarlySequences.parser());
-    static final RpcMethod<EarlySequencesRequest, EarlySequences> GET_EARLY_SEQUENCES =
-            new RpcMethod<>(109, "deferred.getEarlySequences", EarlySequencesRequest.parser(), EarlySequences.parser());
+    static final RpcMethod<EarlyResultsRequest, EarlySequences> STORE_EARLY_RESULTS = new RpcMethod<>(
+                    108, "deferred.storeEarlyResults", EarlyResultsRequest.parser(), EarlySequences.parser())
+            .asReplaceable();
+    static final RpcMethod<EarlySequencesRequest, EarlySequences> GET_EARLY_SEQUENCES = new RpcMethod<>(
+                    109, "deferred.getEarlySequences", EarlySequencesRequest.parser(), EarlySequences.parser())
+            .asReplaceable();
 
     private DeferredMethods() {}
 }

@@ -116,7 +116,7 @@ final class StageDriver implements DeferredClient {
 
     void start() {
         store.start();
-        environment.getEventLoop().scheduleRepeatedly(TICK_INTERVAL, this::onTick);
+        environment.scheduleMaintenance(TICK_INTERVAL, this::onTick);
     }
 
     @Override

@@ -143,11 +143,13 @@ public final class DeliveryCredits {
         });
     }
 
-    /** Whether all other members are slow or suspected. */
+    /** Whether all other members are slow or suspected. A starved follower applies nothing before it acknowledges. */
     private boolean isDegraded(int partitionId) {
         PeerHealth health = membership.getPeerHealth();
         for (int nodeId : membership.getMap().getGroupCopyset(partitionId).nodeIds()) {
-            if (nodeId != environment.getNodeId() && !health.isAvoided(nodeId)) {
+            boolean isPrompt = !health.isAvoided(nodeId)
+                    || (health.isStarved(nodeId) && !health.isSuspected(nodeId) && groups.isLocalLeader(partitionId));
+            if (nodeId != environment.getNodeId() && isPrompt) {
                 return false;
             }
         }

@@ -40,7 +40,7 @@ final class HopChannel {
     static final RpcMethod<HopRequest, HopProgress> TO_LEADER =
             new RpcMethod<>(96, "delivery.toLeader", HopRequest.parser(), HopProgress.parser());
     static final RpcMethod<HopRequest, HopProgress> TO_RELAY =
-            new RpcMethod<>(97, "delivery.toRelay", HopRequest.parser(), HopProgress.parser());
+            new RpcMethod<>(97, "delivery.toRelay", HopRequest.parser(), HopProgress.parser()).asReplaceable();
     private static final RpcMethod<HopProgress, HopProgress> PROGRESS =
             new RpcMethod<>(98, "delivery.progress", HopProgress.parser(), HopProgress.parser());
 

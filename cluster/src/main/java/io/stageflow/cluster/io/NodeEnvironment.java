@@ -5,6 +5,7 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.TaskExecutor;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /**
@@ -52,6 +53,24 @@ public interface NodeEnvironment {
     Metrics getMetrics();
 
     LoadMonitor getLoadMonitor();
+
+    /**
+     * Whether the node is starved and its event loop is behind, so that all replaceable work must wait. Thread-safe.
+     */
+    default boolean mustYieldCpu() {
+        return getLoadMonitor().isStarved()
+                && getLoadMonitor().starvation.isLoopLate(getEventLoop().getNanoTime());
+    }
+
+    /** As {@link EventLoop#scheduleRepeatedly}, but a starved node runs {@code task} only every tenth time. */
+    default void scheduleMaintenance(Duration interval, Runnable task) {
+        AtomicLong runCount = new AtomicLong();
+        getEventLoop().scheduleRepeatedly(interval, () -> {
+            if (runCount.incrementAndGet() % 10 == 0 || !getLoadMonitor().isStarved()) {
+                task.run();
+            }
+        });
+    }
 
     /** Returns the CPU time of the current thread, from an arbitrary origin. */
     default long getThreadCpuNanos() {

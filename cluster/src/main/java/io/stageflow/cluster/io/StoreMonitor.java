@@ -48,7 +48,7 @@ public final class StoreMonitor {
     }
 
     public void start() {
-        environment.getEventLoop().scheduleRepeatedly(CHECK_INTERVAL, this::checkStore);
+        environment.scheduleMaintenance(CHECK_INTERVAL, this::checkStore);
     }
 
     public Optional<String> describeProblem() {

@@ -22,13 +22,13 @@ import java.time.Duration;
 /** The requests of the message log. */
 public final class LogMethods {
     public static final RpcMethod<AppendRequest, AppendResponse> APPEND =
-            new RpcMethod<>(20, "log-append", AppendRequest.parser(), AppendResponse.parser());
+            new RpcMethod<>(20, "log-append", AppendRequest.parser(), AppendResponse.parser()).asReplaceable();
     public static final RpcMethod<ReadRequest, ReadResponse> READ =
             new RpcMethod<>(21, "log-read", ReadRequest.parser(), ReadResponse.parser(), /* isReadOnly= */ true);
     public static final RpcMethod<StreamExchange, StreamExchange> EXCHANGE =
             new RpcMethod<>(22, "log-exchange", StreamExchange.parser(), StreamExchange.parser());
     public static final RpcMethod<StreamState, ScanResponse> SCAN =
-            new RpcMethod<>(23, "log-scan", StreamState.parser(), ScanResponse.parser());
+            new RpcMethod<>(23, "log-scan", StreamState.parser(), ScanResponse.parser()).asReplaceable();
     public static final RpcMethod<ListRequest, ListResponse> LIST =
             new RpcMethod<>(24, "log-list", ListRequest.parser(), ListResponse.parser());
 
@@ -37,7 +37,7 @@ public final class LogMethods {
     public static final RpcMethod<WindowRequest, WindowResponse> WINDOW =
             new RpcMethod<>(31, "log-window", WindowRequest.parser(), WindowResponse.parser());
     public static final RpcMethod<ReleaseList, ReleaseResponse> RELEASE =
-            new RpcMethod<>(32, "log-release", ReleaseList.parser(), ReleaseResponse.parser());
+            new RpcMethod<>(32, "log-release", ReleaseList.parser(), ReleaseResponse.parser()).asReplaceable();
 
     public static final RpcMethod<InventoryRequest, StreamExchange> LOST_PAIR_STREAMS =
             new RpcMethod<>(33, "log-lost-pair-streams", InventoryRequest.parser(), StreamExchange.parser());

@@ -22,7 +22,7 @@ public final class FormatVersions {
     /** Credits that a partition's leader grants to writers. */
     public static final int DELIVERY_CREDITS = 6;
 
-    /** Raft messages of members that apply their entries later than they acknowledge them. */
+    /** Raft logs with committed entries that are neither applied nor repeated by a checkpoint. */
     public static final int LAGGING_APPLY = 7;
 
     /** The highest version that this build reads. */

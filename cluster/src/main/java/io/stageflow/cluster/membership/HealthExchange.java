@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.proto.HealthPayload;
+import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.control.peer.HealthReport;
 import io.stageflow.control.peer.NodeCondition;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.control.peer.Resource;
 import io.stageflow.core.metrics.Metrics;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Carries {@link HealthReport}s in heartbeats, and measures the heartbeats' round trips. Owned by the event loop. */
@@ -19,7 +21,11 @@ final class HealthExchange implements Membership.HeartbeatExtension {
     /** By partner: the send time of its last heartbeat on its clock, less the arrival time on this node's. */
     private final Map<Integer, Long> clockOffsetNanos = new HashMap<>();
 
+    private final Map<Integer, Float> availableCoresByPartnerId = new HashMap<>();
+    private Map<Integer, Integer> slowNodeLifetimes = Map.of();
+
     HealthExchange(NodeEnvironment environment, PeerHealth health) {
+        health.setStarvationDetector(environment.getLoadMonitor().starvation);
         this.environment = environment;
         this.health = health;
         Metrics metrics = environment.getMetrics();
@@ -53,8 +59,28 @@ final class HealthExchange implements Membership.HeartbeatExtension {
                 () -> health.isLocalNodeSlow() ? 1 : 0);
         metrics.registerGauge(
                 "node_cpu_starved",
-                "1 while this node lacks the CPU even for the work that other nodes send it",
-                () -> environment.getLoadMonitor().getLoad().isStarved() ? 1 : 0);
+                "1 while this node has so little CPU that it refuses all clients",
+                () -> environment.getLoadMonitor().isStarved() ? 1 : 0);
+    }
+
+    /** Compares this node with {@code partnerIds}, before it sends them its heartbeats. */
+    void updateLocalReport(ClusterMap map, List<Integer> partnerIds) {
+        availableCoresByPartnerId.keySet().retainAll(partnerIds);
+        double[] coresPerWeight = availableCoresByPartnerId.entrySet().stream()
+                .mapToDouble(
+                        entry -> entry.getValue() / map.getNode(entry.getKey()).weight())
+                .sorted()
+                .toArray();
+        // The upper median, so that two starved nodes of three compare themselves with the third.
+        double expectedCores = coresPerWeight.length == 0
+                ? 0
+                : coresPerWeight[coresPerWeight.length / 2]
+                        * map.getNode(environment.getNodeId()).weight();
+        LoadMonitor monitor = environment.getLoadMonitor();
+        HealthReport report = health.updateLocalReport(monitor.getLoad());
+        monitor.setRoundTrip(report.networkDelayNanos());
+        monitor.starvation.recordTick(getNanoTime(), report.cpuDelayNanos(), expectedCores);
+        slowNodeLifetimes = health.slowNodes.listLifetimes();
     }
 
     @Override
@@ -68,7 +94,13 @@ final class HealthExchange implements Membership.HeartbeatExtension {
                 .setCpuUtilization((float) report.cpuUtilization())
                 .setOffloadLevel((float) report.offloadLevel())
                 .setCondition(HealthPayload.Condition.valueOf(report.condition().name()))
+                .setAvailableCores(
+                        (float) environment.getLoadMonitor().starvation.getAvailableCores())
+                .setIsStarved(environment.getLoadMonitor().isStarved())
                 .setSendTimeNanos(nowNanos);
+        if (!health.isSlow(partnerNodeId)) {
+            payload.putAllSlowNodeLifetimeMillis(slowNodeLifetimes);
+        }
         Long offsetNanos = clockOffsetNanos.remove(partnerNodeId);
         if (offsetNanos != null) {
             payload.setEchoTimeNanos(nowNanos + offsetNanos);
@@ -84,6 +116,9 @@ final class HealthExchange implements Membership.HeartbeatExtension {
         }
         long nowNanos = getNanoTime();
         clockOffsetNanos.put(partnerNodeId, payload.getSendTimeNanos() - nowNanos);
+        health.recordStarvation(partnerNodeId, payload.getIsStarved());
+        health.slowNodes.mergeLifetimes(payload.getSlowNodeLifetimeMillisMap());
+        availableCoresByPartnerId.put(partnerNodeId, payload.getAvailableCores());
         if (payload.hasEchoTimeNanos()) {
             health.recordLatency(partnerNodeId, Resource.HEARTBEAT, (double) (nowNanos - payload.getEchoTimeNanos()));
         }

@@ -15,7 +15,6 @@ import io.stageflow.cluster.membership.proto.MapRequest;
 import io.stageflow.cluster.membership.proto.NodeHeartbeat;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
-import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.control.peer.PeerSelector;
 import io.stageflow.core.metrics.Metrics;
@@ -35,6 +34,9 @@ import org.slf4j.LoggerFactory;
 
 /** Exchanges heartbeats with the node's partners, and keeps the newest cluster map. Owned by the event loop. */
 public final class MembershipService implements Membership {
+    /** Only one in this many heartbeats to or from a starved node has more than health and Raft. */
+    private static final int STARVED_ROUND_INTERVAL = 5;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(MembershipService.class);
     private static final List<HeartbeatTopic> TOPICS = List.of(HeartbeatTopic.values());
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
@@ -46,6 +48,7 @@ public final class MembershipService implements Membership {
     private final long incarnation;
     private final PeerHealth peerHealth;
     private final PeerSelector peerSelector;
+    private final HealthExchange healthExchange;
     private final MapFile mapFile;
     private final Map<HeartbeatTopic, HeartbeatExtension> extensions = new EnumMap<>(HeartbeatTopic.class);
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
@@ -63,6 +66,7 @@ public final class MembershipService implements Membership {
 
     private List<Integer> partnerIds = List.of();
     private boolean isFetchingMap;
+    private long heartbeatRoundCount;
 
     /** Reads the stored map, which blocks, and uses it if it is newer than {@code initialMap}. */
     public MembershipService(NodeEnvironment environment, Rpc rpc, ClusterMap initialMap) {
@@ -72,7 +76,8 @@ public final class MembershipService implements Membership {
         this.peerHealth =
                 new PeerHealth(environment.getNodeId(), environment.getEventLoop()::getNanoTime, HEARTBEAT_INTERVAL);
         this.peerSelector = new PeerSelector(peerHealth, environment.getRandom());
-        extensions.put(HeartbeatTopic.HEALTH, new HealthExchange(environment, peerHealth));
+        this.healthExchange = new HealthExchange(environment, peerHealth);
+        extensions.put(HeartbeatTopic.HEALTH, healthExchange);
         this.mapFile = new MapFile(environment, this::encodeKnowledge);
         MapKnowledge stored = MapFile.readKnowledge(environment.getDisk());
         this.committedMap = stored.getCommittedMap().getEpoch() > initialMap.epoch()
@@ -233,12 +238,17 @@ public final class MembershipService implements Membership {
     }
 
     private void sendHeartbeats() {
-        LoadMonitor monitor = environment.getLoadMonitor();
-        monitor.setRoundTrip(peerHealth.updateLocalReport(monitor.getLoad()).networkDelayNanos());
+        healthExchange.updateLocalReport(map, partnerIds);
+        boolean isCompleteRound = ++heartbeatRoundCount % STARVED_ROUND_INTERVAL == 0;
+        boolean isStarved = environment.getLoadMonitor().isStarved();
         for (int partnerId : partnerIds) {
             NodeHeartbeat.Builder heartbeat = createHeartbeat();
+            boolean isComplete = isCompleteRound || !(isStarved || peerHealth.isStarved(partnerId));
             for (HeartbeatTopic topic : TOPICS) {
-                HeartbeatExtension extension = extensions.get(topic);
+                HeartbeatExtension extension =
+                        isComplete || topic == HeartbeatTopic.HEALTH || topic == HeartbeatTopic.RAFT
+                                ? extensions.get(topic)
+                                : null;
                 heartbeat.addPayloads(extension == null ? ByteString.EMPTY : extension.createPayload(partnerId));
             }
             rpc.send(partnerId, HEARTBEAT, Packet.of(heartbeat.build()));

@@ -50,7 +50,7 @@ public final class ReleaseOutbox {
     }
 
     public void start() {
-        environment.getEventLoop().scheduleRepeatedly(POLL_INTERVAL, () -> {
+        environment.scheduleMaintenance(POLL_INTERVAL, () -> {
             schedules.keySet().removeIf(groupId -> !groups.isLocalLeader(groupId));
             for (int groupId : groups.listLocalGroups()) {
                 if (groupId != ClusterMap.MAP_GROUP_ID

@@ -105,7 +105,7 @@ public final class SplitDriver {
     }
 
     public void start() {
-        environment.getEventLoop().scheduleRepeatedly(POLL_INTERVAL, () -> {
+        environment.scheduleMaintenance(POLL_INTERVAL, () -> {
             for (int groupId : hasSplit() ? groups.listLocalGroups() : List.<Integer>of()) {
                 if (groupId != ClusterMap.MAP_GROUP_ID
                         && groups.isLocalLeader(groupId)

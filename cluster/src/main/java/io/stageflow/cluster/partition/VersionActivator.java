@@ -72,7 +72,7 @@ public final class VersionActivator {
     }
 
     public void start() {
-        environment.getEventLoop().scheduleRepeatedly(POLL_INTERVAL, () -> {
+        environment.scheduleMaintenance(POLL_INTERVAL, () -> {
             // Any node queries any partition, and the previous release would misread the replies of a newer stage.
             if (membership.getMap().formatVersion() >= FormatVersions.NEWEST) {
                 startActivations(listPartitions(versions::isOutdated), GET_VERSION, ownVersion);

@@ -45,7 +45,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class DistributedQueue<I, O> {
     static final RpcMethod<StageRequest, StageResponse> PROCESS =
-            new RpcMethod<>(81, "process-items", StageRequest.parser(), StageResponse.parser());
+            new RpcMethod<>(81, "process-items", StageRequest.parser(), StageResponse.parser()).asReplaceable();
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributedQueue.class);
 

@@ -258,6 +258,8 @@ public final class Rpc implements Transport.Receiver {
         }
         if (!isMember.test(senderNodeId) && !unrestrictedMethods.contains(registration.method())) {
             sendError(senderNodeId, header.getRequestId(), "nodeId=" + senderNodeId + " is not in the cluster map");
+        } else if (registration.method().isReplaceable() && environment.mustYieldCpu()) {
+            sendError(senderNodeId, header.getRequestId(), "the node is starved of CPU");
         } else {
             MessageLite request = registration.method().requestParser().parseFrom(header.getMessage());
             dispatchRequest(

@@ -13,7 +13,6 @@ import io.stageflow.cluster.queue.ExecutionContext;
 import io.stageflow.cluster.queue.GraphRequest;
 import io.stageflow.cluster.queue.StageRequirements;
 import io.stageflow.control.ControlSettings;
-import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.OverloadReason;
@@ -48,21 +47,14 @@ public final class DurableSource {
     private final RequestWriter writer;
     private final StageRequirements requirements;
     private final OutcomeReader outcomes;
-    private final PeerHealth health;
     private final Map<String, LongAdder> commitCountsBySource = new HashMap<>();
     private final boolean isAdmissionControlEnabled;
     private final boolean isPartitionRefusalEnabled;
     private final Map<OverloadReason, LongAdder> refusalCounts = new EnumMap<>(OverloadReason.class);
     private volatile @Nullable OverloadReason closedReason = OverloadReason.NOT_READY;
-    private volatile boolean isNeededForMajority = true;
 
     public DurableSource(
-            ExecutionContext context,
-            Graph<?> graph,
-            StageRequirements requirements,
-            OutcomeReader outcomes,
-            PeerHealth health) {
-        this.health = health;
+            ExecutionContext context, Graph<?> graph, StageRequirements requirements, OutcomeReader outcomes) {
         this.requirements = requirements;
         this.outcomes = outcomes;
         this.context = context;
@@ -138,7 +130,6 @@ public final class DurableSource {
         context.router().endTick();
         closedReason =
                 context.pipeline().isAvailable() ? context.log().checkWritable() : OverloadReason.STAGE_UNAVAILABLE;
-        isNeededForMajority = health.hasAvoidedPartner();
     }
 
     /** Returns why the node admits nothing whatever its load, or null. */
@@ -152,11 +143,11 @@ public final class DurableSource {
     }
 
     boolean isCpuStarved() {
-        return context.environment().getLoadMonitor().getLoad().isStarved();
+        return context.environment().getLoadMonitor().isStarved();
     }
 
-    boolean isNeededForMajority() {
-        return isNeededForMajority;
+    boolean mustYieldCpu() {
+        return context.environment().mustYieldCpu();
     }
 
     public Stream<UndeliveredRequest> streamUndeliveredRequests() {
@@ -176,7 +167,7 @@ public final class DurableSource {
 
     /** A full disk or an unavailable stage is reported per request, where the protocol can name the cause. */
     private boolean isClosed() {
-        return closedReason == OverloadReason.NOT_READY || memory.getLoad() >= 1;
+        return closedReason == OverloadReason.NOT_READY || memory.getLoad() >= 1 || isCpuStarved();
     }
 
     int getWindowSize() {

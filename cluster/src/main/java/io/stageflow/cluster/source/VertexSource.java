@@ -29,8 +29,8 @@ public record VertexSource<I>(DurableSource shared, Graph.SourceVertex<I> vertex
     }
 
     @Override
-    public boolean isNeededForMajority() {
-        return shared.isNeededForMajority();
+    public boolean mustYieldCpu() {
+        return shared.mustYieldCpu();
     }
 
     @Override

@@ -17,6 +17,8 @@ public final class LoadMonitor {
 
     private static final int STARVATION_HOLD_TICKS = (int) (STARVATION_HOLD_NANOS / LOAD_TICK_NANOS);
 
+    public final StarvationDetector starvation = new StarvationDetector();
+
     private final Hysteresis starvedFlag = new Hysteresis(1, STARVATION_HOLD_TICKS, STARVATION_HOLD_TICKS);
     private final AtomicLong frontEndDelayNanos = new AtomicLong();
     private volatile NodeLoad load = NodeLoad.IDLE;
@@ -34,6 +36,11 @@ public final class LoadMonitor {
     /** See {@link NodeLoad#getCycleNanos}. Thread-safe. */
     public long getCycleNanos() {
         return load.getCycleNanos();
+    }
+
+    /** Whether the node does only the work that no other node can do. Thread-safe. */
+    public boolean isStarved() {
+        return starvation.isStarved();
     }
 
     /** Records that a timer of a front end's own event loop ran {@code delayNanos} late. Thread-safe. */
@@ -99,7 +106,7 @@ public final class LoadMonitor {
                 subtractDeliveryRoundTrips(backlogAgeNanos),
                 memoryShare,
                 cpuUtilization,
-                starvedFlag.isSet());
+                starvedFlag.isSet() || isStarved());
         return load;
     }
 

@@ -15,6 +15,8 @@ final class FailureDetector {
     private final long maxTickGapNanos;
 
     private final Map<Integer, Long> lastHeartbeatNanos = new HashMap<>();
+    private Map<Integer, Integer> heartbeatCounts = new HashMap<>();
+    private Map<Integer, Integer> previousHeartbeatCounts = Map.of();
     private long lastTickNanos;
     private long runningNanosAtLastTick;
 
@@ -36,6 +38,8 @@ final class FailureDetector {
      */
     long recordTick() {
         long latenessNanos = clock.getAsLong() - lastTickNanos - intervalNanos;
+        previousHeartbeatCounts = heartbeatCounts;
+        heartbeatCounts = new HashMap<>();
         runningNanosAtLastTick = getRunningNanos();
         lastTickNanos = clock.getAsLong();
         return latenessNanos > maxTickGapNanos ? latenessNanos : 0;
@@ -43,6 +47,11 @@ final class FailureDetector {
 
     void recordHeartbeat(int nodeId) {
         lastHeartbeatNanos.replace(nodeId, getRunningNanos());
+        heartbeatCounts.merge(nodeId, 1, Integer::sum);
+    }
+
+    int countRecentHeartbeats(int nodeId) {
+        return heartbeatCounts.getOrDefault(nodeId, 0) + previousHeartbeatCounts.getOrDefault(nodeId, 0);
     }
 
     long getSilenceNanos(int nodeId) {

@@ -17,4 +17,5 @@ public record HealthReport(
         double offloadLevel,
         NodeCondition condition) {
     static final HealthReport UNKNOWN = new HealthReport(0, 0, 0, 0, 0, NodeCondition.HEALTHY);
+    static final HealthReport UNKNOWN_SLOW = new HealthReport(0, 0, 0, 0, 0, NodeCondition.SLOW);
 }

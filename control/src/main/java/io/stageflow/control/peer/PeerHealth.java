@@ -12,11 +12,14 @@ import static io.stageflow.control.ControlSettings.UNRESPONSIVE_LATENCY_NANOS;
 
 import io.stageflow.control.load.Hysteresis;
 import io.stageflow.control.load.NodeLoad;
+import io.stageflow.control.load.StarvationDetector;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -34,19 +37,27 @@ public final class PeerHealth {
     /** Admission regulates the delay of an overloaded node, so a lower one would feign spare CPU. */
     private static final long MIN_OVERLOADED_DELAY_NANOS = STARVATION_DELAY_NANOS / 4;
 
+    private static final long LONG_STALL_NANOS = 1_000_000_000;
+    /** Two long stalls within this time make a node slow. */
+    private static final long REPEATED_STALL_NANOS = 10_000_000_000L;
+
+    public final SlowNodeGossip slowNodes;
+
     final int localNodeId;
     final LongSupplier clock;
     private final FailureDetector failureDetector;
     private final Map<Resource, Map<Integer, LatencyEstimate>> estimates = new EnumMap<>(Resource.class);
     private final Map<Integer, HealthReport> partnerReports = new HashMap<>();
+    private final Set<Integer> starvedPartnerIds = new HashSet<>();
     private final Hysteresis busyFlag = new Hysteresis(
             CONDITION_ONSET_TICKS, CONDITION_HOLD_TICKS, CONDITION_HOLD_TICKS << MAX_HOLD_DOUBLING_COUNT);
     private final Hysteresis slowFlag =
             new Hysteresis(CONDITION_ONSET_TICKS, CONDITION_HOLD_TICKS, CONDITION_HOLD_TICKS);
     private final OffloadController offload = new OffloadController();
     private BooleanSupplier isOverloaded = () -> false;
+    private StarvationDetector starvation = new StarvationDetector();
     private HealthReport localReport = HealthReport.UNKNOWN;
-    private List<Integer> partnerIds = List.of();
+    private long lastLongStallNanos;
 
     /** The reports of the live partners. A node that has lost them all still compares itself with the last ones. */
     private List<HealthReport> referenceReports = List.of();
@@ -55,12 +66,18 @@ public final class PeerHealth {
     public PeerHealth(int localNodeId, LongSupplier clock, Duration heartbeatInterval) {
         this.localNodeId = localNodeId;
         this.clock = clock;
+        this.slowNodes = new SlowNodeGossip(clock);
+        this.lastLongStallNanos = clock.getAsLong() - REPEATED_STALL_NANOS;
         this.failureDetector = new FailureDetector(clock, heartbeatInterval.toNanos());
     }
 
     /** {@code isOverloaded} says whether this node refuses requests for lack of capacity. */
     public void setOverloadSignal(BooleanSupplier isOverloaded) {
         this.isOverloaded = isOverloaded;
+    }
+
+    public void setStarvationDetector(StarvationDetector starvation) {
+        this.starvation = starvation;
     }
 
     public void recordLatency(int nodeId, Resource resource, double latencyNanos) {
@@ -112,6 +129,20 @@ public final class PeerHealth {
 
     public void recordReport(int partnerId, HealthReport report) {
         partnerReports.put(partnerId, report);
+        slowNodes.recordCondition(partnerId, report.condition());
+    }
+
+    public void recordStarvation(int partnerId, boolean isStarved) {
+        if (isStarved) {
+            starvedPartnerIds.add(partnerId);
+        } else {
+            starvedPartnerIds.remove(partnerId);
+        }
+    }
+
+    /** Whether this node or a partner is starved, as its {@link StarvationDetector} says. Such a node is also slow. */
+    public boolean isStarved(int nodeId) {
+        return nodeId == localNodeId ? starvation.isStarved() : starvedPartnerIds.contains(nodeId);
     }
 
     public void recordHeartbeat(int partnerId) {
@@ -120,9 +151,9 @@ public final class PeerHealth {
 
     /** Sets the nodes from which heartbeats are expected. */
     public void setPartners(List<Integer> partnerIds) {
-        this.partnerIds = List.copyOf(partnerIds);
         failureDetector.setPartners(partnerIds);
         partnerReports.keySet().retainAll(partnerIds);
+        starvedPartnerIds.retainAll(partnerIds);
     }
 
     /**
@@ -133,14 +164,26 @@ public final class PeerHealth {
         return failureDetector.getSilenceNanos(nodeId);
     }
 
+    /** Returns a partner's heartbeats that arrived since the last but one of this node's own. */
+    public int countRecentHeartbeats(int partnerId) {
+        return failureDetector.countRecentHeartbeats(partnerId);
+    }
+
     /** Whether a partner has missed three heartbeats. */
     public boolean isSuspected(int nodeId) {
         return failureDetector.isSuspected(nodeId);
     }
 
-    /** Returns the last report of this node or a partner. Any other node counts as healthy and idle. */
+    /**
+     * Returns the last report of this node or a partner. Any other node counts as idle, and as healthy unless it is
+     * known to be slow.
+     */
     public HealthReport getReport(int nodeId) {
-        return nodeId == localNodeId ? localReport : partnerReports.getOrDefault(nodeId, HealthReport.UNKNOWN);
+        HealthReport report = nodeId == localNodeId ? localReport : partnerReports.get(nodeId);
+        if (report != null) {
+            return report;
+        }
+        return slowNodes.isSlow(nodeId) ? HealthReport.UNKNOWN_SLOW : HealthReport.UNKNOWN;
     }
 
     public NodeCondition getCondition(int nodeId) {
@@ -157,8 +200,11 @@ public final class PeerHealth {
         return isSlow(nodeId) || isSuspected(nodeId);
     }
 
-    public boolean hasAvoidedPartner() {
-        return partnerIds.stream().anyMatch(this::isAvoided);
+    /**
+     * Whether this node gets the heartbeats of more than half of its partners, and so is not the one that is cut off.
+     */
+    public boolean hearsMostPartners() {
+        return 2 * partnerReports.keySet().stream().filter(this::isSuspected).count() < partnerReports.size();
     }
 
     /**
@@ -173,12 +219,12 @@ public final class PeerHealth {
 
     /** Unlike {@link #isSlow}, ignores a single stall. */
     public boolean isLocalNodeSlow() {
-        return slowFlag.isSet();
+        return slowFlag.isSet() || starvation.isStarved();
     }
 
     /** Whether this node is slow, and its CPU is a cause. */
     public boolean isLocalCpuSlow() {
-        return isLocalNodeSlow() && localReport.cpuDelayNanos() > MIN_OVERLOADED_DELAY_NANOS;
+        return starvation.isStarved() || (slowFlag.isSet() && localReport.cpuDelayNanos() > MIN_OVERLOADED_DELAY_NANOS);
     }
 
     /** Whether this node has less spare CPU than its partners even now, after the work that it has shed so far. */
@@ -215,11 +261,17 @@ public final class PeerHealth {
                         .orElse(0),
                 waitNanos);
         boolean lacksCpu = load.isStarved() || cpuNanos > STARVATION_DELAY_NANOS;
-        boolean isSlow = (lacksCpu && exceedsMedian(cpuNanos, report -> (double) report.cpuDelayNanos()))
-                || exceedsMedian(diskNanos, report -> (double) report.diskDelayNanos())
-                || exceedsMedian(networkNanos, report -> (double) report.networkDelayNanos());
+        boolean stallsRepeatedly = recordStall(stallNanos, nowNanos);
+        // Short pauses delay an event loop that is neither busy nor overloaded.
+        boolean pausesOften =
+                isInterrupted(load, cpuNanos) && cpuNanos > MIN_OVERLOADED_DELAY_NANOS && !isOverloaded.getAsBoolean();
+        boolean isSlow =
+                ((lacksCpu || pausesOften) && exceedsMedian(cpuNanos, report -> (double) report.cpuDelayNanos()))
+                        || exceedsMedian(diskNanos, report -> (double) report.diskDelayNanos())
+                        || exceedsMedian(networkNanos, report -> (double) report.networkDelayNanos());
         // A node that lacks CPU has few ticks, so two in a row suffice.
-        slowFlag.recordTick(isSlow, lacksCpu ? CONDITION_ONSET_TICKS / 2 : 1);
+        int weight = lacksCpu ? CONDITION_ONSET_TICKS / 2 : 1;
+        slowFlag.recordTick(isSlow, stallsRepeatedly ? CONDITION_ONSET_TICKS : weight);
         double partnerUtilization = liveReports.stream()
                 .filter(report -> report.condition() == NodeCondition.HEALTHY)
                 .mapToDouble(HealthReport::cpuUtilization)
@@ -234,8 +286,9 @@ public final class PeerHealth {
                 isSlow || offloadLevel > BUSY_OFFLOAD_LEVEL || isOverloadedAlone || isInterrupted(load, cpuNanos),
                 isDecaying ? 0 : 1);
 
-        NodeCondition condition = busyFlag.isSet() ? NodeCondition.BUSY : NodeCondition.HEALTHY;
-        if (isStalled || slowFlag.isSet()) {
+        NodeCondition condition =
+                busyFlag.isSet() || starvation.isBacklogged() ? NodeCondition.BUSY : NodeCondition.HEALTHY;
+        if (isStalled || isLocalNodeSlow()) {
             condition = isStalled ? NodeCondition.STALLED : NodeCondition.SLOW;
         }
         localReport = new HealthReport(
@@ -246,6 +299,16 @@ public final class PeerHealth {
                 offloadLevel,
                 condition);
         return localReport;
+    }
+
+    /** Returns whether this stall is long, and began soon after another. */
+    private boolean recordStall(long stallNanos, long nowNanos) {
+        if (stallNanos < LONG_STALL_NANOS) {
+            return false;
+        }
+        boolean isRepeated = nowNanos - stallNanos - lastLongStallNanos < REPEATED_STALL_NANOS;
+        lastLongStallNanos = nowNanos;
+        return isRepeated;
     }
 
     static long subtractLoopWaits(double latencyNanos, long cpuDelayNanos) {

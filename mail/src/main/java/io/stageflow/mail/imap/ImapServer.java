@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the mailboxes of the mail graph over IMAP. {@link #start} and {@link #close} block. */
 public final class ImapServer implements AutoCloseable {
+    private static final String TOO_MANY_CONNECTIONS_TEXT = "[UNAVAILABLE] Too many connections";
     private static final int MAX_ACCEPTS_PER_ITERATION = 16;
     private static final int MAX_READ_BYTES = 32 * 1024;
 
@@ -148,6 +149,10 @@ public final class ImapServer implements AutoCloseable {
     }
 
     private void admitConnection(SocketChannel channel) {
+        if (context.runtime().getSource().isCpuStarved()) {
+            refuseConnection(channel, /* mayStartTls= */ false, ImapSession.STARVED_TEXT);
+            return;
+        }
         ConnectionLease lease = new ConnectionLease(resources.connections);
         channel.closeFuture().addListener(_ -> lease.close());
         InetAddress peerAddress = channel.remoteAddress().getAddress();
@@ -158,7 +163,7 @@ public final class ImapServer implements AutoCloseable {
         } else if (lease.assignOwner(ImapResources.formatAddressOwner(peerAddress))) {
             ProxyProtocol.readHeader(channel, clientAddress -> admitClient(channel, lease, clientAddress));
         } else {
-            refuseConnection(channel, /* mayStartTls= */ false);
+            refuseConnection(channel, /* mayStartTls= */ false, TOO_MANY_CONNECTIONS_TEXT);
         }
     }
 
@@ -166,12 +171,12 @@ public final class ImapServer implements AutoCloseable {
         if (lease.assignOwner(ImapResources.formatAddressOwner(address))) {
             startSession(channel, lease, address);
         } else {
-            refuseConnection(channel, /* mayStartTls= */ true);
+            refuseConnection(channel, /* mayStartTls= */ true, TOO_MANY_CONNECTIONS_TEXT);
         }
     }
 
     /** A client of implicit TLS can read the response only after a handshake. Without one, it gets no response. */
-    private void refuseConnection(SocketChannel channel, boolean mayStartTls) {
+    private void refuseConnection(SocketChannel channel, boolean mayStartTls, String text) {
         if (context.settings().usesImplicitTls()) {
             if (!mayStartTls || !tlsRefusalPermits.tryAcquire()) {
                 channel.close();
@@ -188,7 +193,7 @@ public final class ImapServer implements AutoCloseable {
                                 }
                             });
         }
-        channel.writeAndFlush(Unpooled.copiedBuffer("* BYE [UNAVAILABLE] Too many connections\r\n", UTF_8))
+        channel.writeAndFlush(Unpooled.copiedBuffer("* BYE " + text + "\r\n", UTF_8))
                 .addListener(ChannelFutureListener.CLOSE);
     }
 

@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /** The command loop of one connection, with its authentication and selection state. Its thread owns it. */
 final class ImapSession implements Runnable {
+    static final String STARVED_TEXT = "[UNAVAILABLE] This server is too slow at present; connect again";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ImapSession.class);
     private static final String CAPABILITIES =
             "IMAP4rev1 LITERAL+ SASL-IR ID IDLE NAMESPACE CHILDREN SPECIAL-USE UIDPLUS MOVE UNSELECT UNAUTHENTICATE QUOTA STATUS=SIZE";
@@ -128,6 +130,9 @@ final class ImapSession implements Runnable {
     }
 
     private void runCommand(CommandReader reader) throws IOException {
+        if (context.runtime().getSource().isCpuStarved()) {
+            throw new IOException(STARVED_TEXT);
+        }
         String tag = "*";
         try {
             tag = reader.readToken("*+");

@@ -7,11 +7,11 @@ import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
+import io.stageflow.core.graph.Source;
 import io.stageflow.mail.net.IpRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * the kernel's scheduler limits refusals to one thread's share of the CPU.
  *
  * <p>While it admits everything, epoll wakes it for each connection. From the first refusal it polls instead, so that
- * one wake-up serves many refusals. It leaves connections in the listen backlog as its {@link AcceptBackoff} says.
+ * one wake-up serves many refusals. On a starved node it gets the CPU that the event loop leaves.
  */
 final class Acceptor implements EpollIoHandle {
     /** Takes ownership of accepted sockets. */
@@ -33,6 +33,17 @@ final class Acceptor implements EpollIoHandle {
     private static final Logger LOGGER = LoggerFactory.getLogger(Acceptor.class);
     private static final long POLL_INTERVAL_NANOS = 20_000_000;
     private static final int MAX_BATCH_SIZE = 64;
+    /** A starved node's whole CPU quota for one period is less than the kernel's time slice. */
+    private static final int STARVED_SOCKETS_PER_YIELD = 8;
+
+    private static final long STARVED_POLL_INTERVAL_NANOS = 200_000_000;
+
+    /** At this age of the listen backlog, the weight is 0.5. */
+    private static final double HALF_WEIGHT_AGE_NANOS = 4e9;
+
+    /** A longer batch contains a pause of the process. */
+    private static final long MAX_BATCH_NANOS = 200_000_000;
+
     /** Netty encodes an accepted address as a length byte, the address, an IPv6 scope id and the port. */
     private static final int IPV4_ENCODED_LENGTH = 8;
 
@@ -40,24 +51,21 @@ final class Acceptor implements EpollIoHandle {
     private final Socket socket;
     private final SocketHandler handler;
     private final SmtpMetrics metrics;
-    private final BooleanSupplier mustYieldCpu;
-    private final AcceptBackoff backoff = new AcceptBackoff();
+    private final Source<?> source;
     private final byte[] peerAddressBytes = new byte[32];
     private final ByteBuffer peerAddress = ByteBuffer.wrap(peerAddressBytes);
     private @Nullable IoRegistration registration;
     /** The time until the next poll, or 0 if epoll wakes the loop. */
     private long pollDelayNanos;
 
+    /** The time since the listen backlog was last empty. Only the accept thread writes it. */
+    private volatile long backlogAgeNanos;
+
     private boolean isTimerScheduled;
     private boolean isFailing;
 
-    Acceptor(
-            IoEventLoop eventLoop,
-            Socket socket,
-            SocketHandler handler,
-            SmtpMetrics metrics,
-            BooleanSupplier mustYieldCpu) {
-        this.mustYieldCpu = mustYieldCpu;
+    Acceptor(IoEventLoop eventLoop, Socket socket, SocketHandler handler, SmtpMetrics metrics, Source<?> source) {
+        this.source = source;
         this.eventLoop = eventLoop;
         this.socket = socket;
         this.handler = handler;
@@ -72,9 +80,9 @@ final class Acceptor implements EpollIoHandle {
         });
     }
 
-    /** See {@link AcceptBackoff#getWeight}. Thread-safe. */
+    /** Returns 1 while the loop keeps up, and less the longer it does not. Thread-safe. */
     double getWeight() {
-        return backoff.getWeight();
+        return 1 / (1 + Math.pow((double) backlogAgeNanos / HALF_WEIGHT_AGE_NANOS, 2));
     }
 
     @Override
@@ -130,12 +138,20 @@ final class Acceptor implements EpollIoHandle {
     }
 
     /** Returns the next {@code pollDelayNanos}. */
+    @SuppressWarnings("ThreadPriorityCheck") // On Linux, a yield gives up the rest of the time slice.
     private long acceptBatch() throws IOException {
+        if (source.mustYieldCpu()) {
+            return STARVED_POLL_INTERVAL_NANOS;
+        }
+        boolean isStarved = source.isCpuStarved();
         long startNanos = System.nanoTime();
         long batchStartNanos = startNanos;
         long refusalNanos = 0;
         int socketCount = 0;
         for (; socketCount < MAX_BATCH_SIZE; socketCount++) {
+            if (isStarved && (socketCount + 1) % STARVED_SOCKETS_PER_YIELD == 0) {
+                Thread.yield();
+            }
             int descriptor = socket.accept(peerAddressBytes);
             if (descriptor < 0) {
                 break;
@@ -150,9 +166,14 @@ final class Acceptor implements EpollIoHandle {
         }
         metrics.refusalNanos.add(refusalNanos);
         if (socketCount == MAX_BATCH_SIZE) {
-            return backoff.recordFullBatch(startNanos - batchStartNanos, mustYieldCpu.getAsBoolean());
+            long ageNanos = backlogAgeNanos;
+            backlogAgeNanos = ageNanos + Math.min(startNanos - batchStartNanos, MAX_BATCH_NANOS);
+            return 0;
         }
-        backoff.recordEmptyBacklog();
-        return refusalNanos > 0 ? POLL_INTERVAL_NANOS : 0;
+        backlogAgeNanos = 0;
+        if (refusalNanos == 0) {
+            return 0;
+        }
+        return isStarved ? STARVED_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS;
     }
 }

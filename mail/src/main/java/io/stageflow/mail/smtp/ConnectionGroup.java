@@ -32,8 +32,6 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
             new FixedRecvByteBufAllocator(64 * 1024).maxMessagesPerRead(4);
 
     private static final int MAX_UNIDENTIFIED_CHANNEL_COUNT = 2048;
-    /** PROXY headers are read on the event loop, so a starved node refuses most clients without reading theirs. */
-    private static final int STARVED_UNIDENTIFIED_CHANNEL_COUNT = 32;
 
     private final EventLoop eventLoop;
     private final SessionContext context;
@@ -54,6 +52,11 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
 
     @Override
     public boolean handleSocket(int descriptor, long addressHigh, long addressLow) {
+        if (context.source().isCpuStarved()) {
+            // The sender's history and the event log would cost a third more.
+            countRefusal(SocketRefuser.BUSY).refuseSocket(descriptor);
+            return false;
+        }
         if (IpRange.isInAnyRange(context.settings().loadBalancers(), addressHigh, addressLow)) {
             return handleProxiedSocket(descriptor, addressHigh, addressLow);
         }
@@ -96,9 +99,7 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
     }
 
     private boolean handleProxiedSocket(int descriptor, long addressHigh, long addressLow) {
-        int maxCount =
-                context.source().isCpuStarved() ? STARVED_UNIDENTIFIED_CHANNEL_COUNT : MAX_UNIDENTIFIED_CHANNEL_COUNT;
-        if (unidentifiedChannelCount.get() >= maxCount) {
+        if (unidentifiedChannelCount.get() >= MAX_UNIDENTIFIED_CHANNEL_COUNT) {
             countRefusal(SenderAdmission.Refusal.BUSY, addressHigh, addressLow).refuseSocket(descriptor);
             return false;
         }
@@ -137,11 +138,15 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
     private SocketRefuser countRefusal(SenderAdmission.Decision decision, long addressHigh, long addressLow) {
         SocketRefuser refuser =
                 decision == SenderAdmission.Refusal.BLOCKED ? SocketRefuser.BLOCKED : SocketRefuser.BUSY;
-        context.metrics().countReply(refuser.getReply());
-        context.metrics().refusedAttempts.increment();
         context.events()
                 .recordRefusedConnection(
                         addressHigh, addressLow, refuser.getReply().getLine());
+        return countRefusal(refuser);
+    }
+
+    private SocketRefuser countRefusal(SocketRefuser refuser) {
+        context.metrics().countReply(refuser.getReply());
+        context.metrics().refusedAttempts.increment();
         return refuser;
     }
 

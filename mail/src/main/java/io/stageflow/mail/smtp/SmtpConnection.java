@@ -254,8 +254,10 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         isProcessing = true;
-        if (isShutdownRequested && state != State.COMMITTING && state != State.CLOSED) {
-            closeWithReply(Reply.SHUTTING_DOWN);
+        if ((isShutdownRequested || context.source().isCpuStarved())
+                && state != State.COMMITTING
+                && state != State.CLOSED) {
+            closeWithReply(isShutdownRequested ? Reply.SHUTTING_DOWN : Reply.CONNECTION_SHED);
         }
         boolean needsInput = false;
         while (state == State.READY && channel.isWritable() && !needsInput) {

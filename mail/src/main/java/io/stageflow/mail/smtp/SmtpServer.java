@@ -11,7 +11,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.Source;
-import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEventLog;
@@ -81,12 +80,7 @@ public final class SmtpServer implements AutoCloseable {
             IoEventLoop acceptLoop = new MultiThreadIoEventLoopGroup(
                             1, new DefaultThreadFactory("smtp-accept"), EpollIoHandler.newFactory())
                     .next();
-            Acceptor acceptor = new Acceptor(
-                    acceptLoop,
-                    socket,
-                    connections,
-                    context.metrics(),
-                    () -> source.getLoad() >= SourceSession.MAX_LOAD && source.isNeededForMajority());
+            Acceptor acceptor = new Acceptor(acceptLoop, socket, connections, context.metrics(), source);
             openedListeners.add(new Listener(acceptLoop, acceptor, eventLoop, connections));
             listeners = List.copyOf(openedListeners);
             acceptor.startAccepting();
@@ -101,8 +95,11 @@ public final class SmtpServer implements AutoCloseable {
         return localAddress;
     }
 
-    /** Returns 100 while the accept loops keep up, and less while connections wait in the listen backlog. */
+    /** Returns 100 while the accept loops keep up, less while connections wait for them, and 1 on a starved node. */
     public int getWeightPercent() {
+        if (source.isCpuStarved()) {
+            return 1;
+        }
         double weight = listeners.stream()
                 .mapToDouble(listener -> listener.acceptor().getWeight())
                 .average()

@@ -56,6 +56,18 @@ class SessionEndTest {
     }
 
     @Test
+    void starvedNodeSendsByeAtTheNextCommandAndAsItsGreeting() throws IOException {
+        Client client = fixture.selectInbox();
+        fixture.runtime.getSource().setCpuStarved(true);
+        client.sendLine("tag NOOP");
+        assertThat(client.readUntil("*")).startsWith("* BYE [UNAVAILABLE]");
+        assertThat(fixture.openClient().readUntil("*")).startsWith("* BYE [UNAVAILABLE]");
+
+        fixture.runtime.getSource().setCpuStarved(false);
+        fixture.selectInbox();
+    }
+
+    @Test
     void fullSessionQueueRefusesWithByeAndKeepsOpenSessions() throws IOException {
         Client openSession = fixture.selectInbox();
         PacedQueue sessions = fixture.resources.admission.sessions;

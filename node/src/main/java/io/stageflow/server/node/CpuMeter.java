@@ -3,33 +3,38 @@ package io.stageflow.server.node;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.control.load.NodeLoad;
-import io.stageflow.core.scheduler.Priority;
-import io.stageflow.core.scheduler.TaskExecutor;
+import io.stageflow.control.load.StarvationDetector;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Measures {@link NodeLoad#cpuUtilization}. One thread at a time may use it. */
+/**
+ * Measures {@link NodeLoad#cpuUtilization} and the CPU that the process can get. It has a thread of its own, so that it
+ * detects starvation, and lowers {@link ThreadPriorities}, while the event loop is behind.
+ */
 final class CpuMeter {
     private static final Logger LOGGER = LoggerFactory.getLogger(CpuMeter.class);
     /** Set in bin/node.options. */
     private static final int DEFERRED_NICE_VALUE = 10;
 
-    private record Sample(
-            long timeNanos,
-            Set<String> cpuNames,
-            long idleTicks,
-            long processTicks,
-            Map<Integer, ThreadStatus> threads) {}
+    /** The interval of the measurements while the event loop of a node that is not starved yet is late. */
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    private record Sample(long timeNanos, Set<String> cpuNames, long idleTicks, long processTicks) {}
 
     private final Path processDirectory;
     private final CpuLimits limits;
     private @Nullable Sample lastSample;
+    private Map<Integer, ThreadStatus> lastThreads = Map.of();
+    private double availableTickSum;
+    private double processUtilization;
     private double utilization;
     private double availableCores = Runtime.getRuntime().availableProcessors();
     private long failureCount;
@@ -40,49 +45,107 @@ final class CpuMeter {
         limits = new CpuLimits(rootDirectory);
     }
 
-    /** Starts to report to the {@link LoadMonitor}. Called on the event loop. */
+    /** Starts to report to the {@link LoadMonitor}. */
     void start(NodeEnvironment environment) {
-        reportRepeatedly(environment, environment.createBlockingExecutor("cpu-meter", 1));
+        ThreadPriorities priorities = new ThreadPriorities();
+        Thread.ofPlatform().name("cpu-meter").daemon().start(() -> reportRepeatedly(environment, priorities));
     }
 
     /** Returns the utilization since the previous call. */
     double measureUtilization(long nowNanos) throws IOException {
-        ThreadStatus process = ThreadStatus.readStatus(processDirectory);
-        Set<String> cpuNames = limits.readAllowedCpus();
-        Sample sample =
-                new Sample(nowNanos, cpuNames, limits.readIdleTicks(cpuNames), process.cpuTicks(), readThreads());
-        Sample previous = lastSample;
-        lastSample = sample;
-        if (previous != null && previous.cpuNames().equals(cpuNames)) {
-            // Time that other processes or the hypervisor took is neither used nor idle.
-            double availableTicks = Math.min(
-                    (double) (sample.processTicks()
-                            - previous.processTicks()
-                            + sample.idleTicks()
-                            - previous.idleTicks()),
-                    limits.readQuotaCores()
-                            * ThreadStatus.TICKS_PER_SECOND
-                            * (double) (nowNanos - previous.timeNanos())
-                            / 1e9);
-            availableCores =
-                    availableTicks / ThreadStatus.TICKS_PER_SECOND * 1e9 / (double) (nowNanos - previous.timeNanos());
-            utilization = Math.clamp((double) countTicks(previous, sample) / Math.max(1, availableTicks), 0, 1);
+        measureAvailableCores(nowNanos);
+        Map<Integer, ThreadStatus> threads = readThreads();
+        if (availableTickSum > 0 && !lastThreads.isEmpty()) {
+            utilization = Math.clamp((double) countTicks(lastThreads, threads) / Math.max(1, availableTickSum), 0, 1);
         }
+        lastThreads = threads;
+        availableTickSum = 0;
         return utilization;
     }
 
-    private void reportRepeatedly(NodeEnvironment environment, TaskExecutor executor) {
-        var _ = executor.submit(Priority.INTERACTIVE, () -> measureUtilization(System.nanoTime()))
-                .whenComplete((result, failure) -> {
-                    if (failure != null && failureCount++ == 0) {
-                        LOGGER.warn("The CPU utilization is unknown, so only delays move work: {}", failure.toString());
-                    }
-                    environment.getLoadMonitor().setCpuUtilization(failure == null ? result : 0);
-                    environment.getLoadMonitor().recordAvailableCores(availableCores);
-                    environment
-                            .getEventLoop()
-                            .schedule(LoadMonitor.CPU_SAMPLE_NANOS, () -> reportRepeatedly(environment, executor));
-                });
+    private void measureAvailableCores(long nowNanos) throws IOException {
+        ThreadStatus process = ThreadStatus.readStatus(processDirectory);
+        Set<String> cpuNames = limits.readAllowedCpus();
+        Sample sample = new Sample(nowNanos, cpuNames, limits.readIdleTicks(cpuNames), process.cpuTicks());
+        Sample previous = lastSample;
+        lastSample = sample;
+        if (previous == null || !previous.cpuNames().equals(cpuNames)) {
+            lastThreads = Map.of();
+            return;
+        }
+        double elapsedTicks = ThreadStatus.TICKS_PER_SECOND * (double) (nowNanos - previous.timeNanos()) / 1e9;
+        long usedTicks = sample.processTicks() - previous.processTicks();
+        // Time that other processes or the hypervisor took is neither used nor idle. The counters round down.
+        double availableTicks = Math.min(
+                Math.max(0.5, (double) (usedTicks + sample.idleTicks() - previous.idleTicks())),
+                limits.readQuotaCores() * elapsedTicks);
+        availableTickSum += availableTicks;
+        availableCores = availableTicks / elapsedTicks;
+        processUtilization = (double) usedTicks / availableTicks;
+    }
+
+    private void reportRepeatedly(NodeEnvironment environment, ThreadPriorities priorities) {
+        StarvationDetector starvation = environment.getLoadMonitor().starvation;
+        long nextSampleNanos = System.nanoTime();
+        while (true) {
+            long nowNanos = System.nanoTime();
+            boolean isSampleDue = nowNanos - nextSampleNanos >= 0;
+            nextSampleNanos = isSampleDue ? nowNanos + LoadMonitor.CPU_SAMPLE_NANOS : nextSampleNanos;
+            try {
+                measureCpu(environment, nowNanos, isSampleDue);
+            } catch (IOException failure) {
+                if (failureCount++ == 0) {
+                    LOGGER.warn("The CPU utilization is unknown, so only delays move work: {}", failure.toString());
+                }
+                starvation.recordCpu(0, 0);
+                reportUtilization(environment, 0);
+            }
+            starvation.evaluate(nowNanos);
+            boolean isStarved = starvation.isStarved();
+            boolean hasChanged = isStarved != priorities.areLowered();
+            if (hasChanged || isSampleDue) {
+                priorities.updatePriorities(isStarved);
+            }
+            if (hasChanged) {
+                LOGGER.warn(
+                        "This node {} clients; it gets availableCores={}",
+                        isStarved ? "refuses" : "again serves",
+                        (float) starvation.getAvailableCores());
+            }
+            LockSupport.parkNanos(isStarved ? nextSampleNanos - System.nanoTime() : POLL_INTERVAL.toNanos());
+        }
+    }
+
+    /** Reads no more than it must, because each thread's file takes a starved node a millisecond. */
+    private void measureCpu(NodeEnvironment environment, long nowNanos, boolean isSampleDue) throws IOException {
+        StarvationDetector starvation = environment.getLoadMonitor().starvation;
+        boolean isSuspect = !starvation.isStarved() && starvation.isLoopLate(nowNanos);
+        if (isSuspect) {
+            starvation.recordQuota(nowNanos, limits.readQuotaCores());
+            if (starvation.isStarved()) {
+                return;
+            }
+        }
+        if (isSampleDue && !starvation.isStarved()) {
+            reportUtilization(environment, measureUtilization(nowNanos));
+        } else if (isSampleDue) {
+            measureAvailableCores(nowNanos);
+            lastThreads = Map.of();
+            reportUtilization(environment, Math.min(1, processUtilization));
+        } else if (isSuspect) {
+            measureAvailableCores(nowNanos);
+        } else {
+            return;
+        }
+        starvation.recordCpu(availableCores, processUtilization);
+    }
+
+    private void reportUtilization(NodeEnvironment environment, double result) {
+        double cores = availableCores;
+        environment.getEventLoop().execute(() -> {
+            environment.getLoadMonitor().setCpuUtilization(result);
+            environment.getLoadMonitor().recordAvailableCores(cores);
+        });
     }
 
     private Map<Integer, ThreadStatus> readThreads() {
@@ -94,10 +157,10 @@ final class CpuMeter {
     }
 
     /** Returns the CPU time between two samples of the threads that run no deferred work. */
-    private static long countTicks(Sample start, Sample end) {
+    private static long countTicks(Map<Integer, ThreadStatus> start, Map<Integer, ThreadStatus> end) {
         long tickCount = 0;
-        for (Map.Entry<Integer, ThreadStatus> entry : end.threads().entrySet()) {
-            ThreadStatus earlier = start.threads().get(entry.getKey());
+        for (Map.Entry<Integer, ThreadStatus> entry : end.entrySet()) {
+            ThreadStatus earlier = start.get(entry.getKey());
             if (entry.getValue().niceValue() < DEFERRED_NICE_VALUE) {
                 tickCount += entry.getValue().cpuTicks() - (earlier == null ? 0 : earlier.cpuTicks());
             }

@@ -7,7 +7,6 @@ import io.netty.util.concurrent.EventExecutor;
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.archive.ArchiveSettings;
 import io.stageflow.cluster.membership.ClusterMap;
-import io.stageflow.cluster.membership.Membership;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.graph.Graph;
@@ -79,13 +78,6 @@ public final class NodeProcess {
             eraser.deleteDamagedStoresAfterCatchUp();
             new ProcessMetrics(environment).registerMetrics(nodeSettings);
             new CpuMeter(Path.of("/")).start(environment);
-            ThreadPriorities priorities = new ThreadPriorities();
-            environment
-                    .getEventLoop()
-                    .scheduleRepeatedly(
-                            Membership.HEARTBEAT_INTERVAL,
-                            () -> priorities.updatePriorities(
-                                    node.getMembership().getPeerHealth().isLocalCpuSlow()));
             return node;
         });
         Runtime.getRuntime().addShutdownHook(new Thread(() -> announceStop(startedNode), "announce-stop"));

@@ -3,6 +3,7 @@ package io.stageflow.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -11,8 +12,12 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
 class ThreadPrioritiesTest {
-    private final Callable<Integer> readNiceValue =
-            () -> ThreadStatus.readStatus(Path.of("/proc/thread-self")).niceValue();
+    private static final int POLICY_INDEX = 38;
+
+    private final Callable<Integer> readPolicy = () -> {
+        String text = Files.readString(Path.of("/proc/thread-self/stat"));
+        return Integer.valueOf(text.substring(text.lastIndexOf(')') + 2).split(" ", -1)[POLICY_INDEX]);
+    };
 
     @Test
     void keepsThePriorityOfClientSessionsAndTheirQueries() throws Exception {
@@ -23,11 +28,11 @@ class ThreadPrioritiesTest {
                 Thread.ofPlatform().name("index-query"),
                 Thread.ofPlatform().name("log-read"))) {
             try (ExecutorService executor = Executors.newSingleThreadExecutor(builder.factory())) {
-                int niceValue = executor.submit(readNiceValue).get();
+                int policy = executor.submit(readPolicy).get();
 
                 priorities.updatePriorities(true);
 
-                assertThat(executor.submit(readNiceValue).get()).isEqualTo(niceValue);
+                assertThat(executor.submit(readPolicy).get()).isEqualTo(policy);
             } finally {
                 priorities.updatePriorities(false);
             }
@@ -42,19 +47,19 @@ class ThreadPrioritiesTest {
                         Thread.ofPlatform().name("worker-low").factory());
                 ExecutorService childExecutor = Executors.newSingleThreadExecutor(
                         Thread.ofPlatform().name("worker-low").factory())) {
-            int niceValue = executor.submit(readNiceValue).get();
+            int policy = executor.submit(readPolicy).get();
 
             priorities.updatePriorities(true);
-            assertThat(executor.submit(readNiceValue).get()).isEqualTo(19);
-            assertThat(readNiceValue.call()).isEqualTo(niceValue);
+            assertThat(executor.submit(readPolicy).get()).isEqualTo(ThreadPriorities.SCHED_IDLE);
+            assertThat(readPolicy.call()).isEqualTo(policy);
 
-            assertThat(executor.submit(() -> childExecutor.submit(readNiceValue).get())
+            assertThat(executor.submit(() -> childExecutor.submit(readPolicy).get())
                             .get())
-                    .isEqualTo(19);
+                    .isEqualTo(ThreadPriorities.SCHED_IDLE);
 
             priorities.updatePriorities(false);
-            assertThat(childExecutor.submit(readNiceValue).get()).isEqualTo(niceValue);
-            assertThat(executor.submit(readNiceValue).get()).isEqualTo(niceValue);
+            assertThat(childExecutor.submit(readPolicy).get()).isEqualTo(policy);
+            assertThat(executor.submit(readPolicy).get()).isEqualTo(policy);
         }
     }
 }

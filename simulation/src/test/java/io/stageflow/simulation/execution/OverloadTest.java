@@ -101,23 +101,6 @@ class OverloadTest {
     }
 
     @Test
-    void slowNodeIsNeededForAMajorityOnlyWhileAPartnerIsSlowOrDown() {
-        LoadFixture fixture = createFixture(6);
-        List<Integer> memberIds = fixture.map.getGroupCopyset(0).nodeIds();
-        Source<Integer> source = fixture.cluster.getNode(memberIds.get(0)).getSource();
-        fixture.cluster.getMachine(memberIds.get(0)).setCpuSlowdown(10);
-        fixture.runLoad(2 * NODE_CAPACITY, 2);
-        assertThat(source.isNeededForMajority()).isFalse();
-
-        fixture.cluster.getNetwork().setNodeDelay(memberIds.get(1), Duration.ofMillis(100));
-        fixture.simulation.runUntil(source::isNeededForMajority, Duration.ofSeconds(5));
-        fixture.cluster.getNetwork().clearFaults();
-        fixture.simulation.runUntil(() -> !source.isNeededForMajority(), Duration.ofSeconds(10));
-        fixture.cluster.getMachine(memberIds.get(1)).kill();
-        fixture.simulation.runUntil(source::isNeededForMajority, Duration.ofSeconds(1));
-    }
-
-    @Test
     void distributedQueueSpreadsUnevenEntryLoad() {
         LoadFixture fixture = createFixture(4);
         fixture.entryNodeCount = 1;

@@ -56,8 +56,20 @@ class SlowCopysetTest {
     }
 
     @Test
+    void healthyLeaderServesFifteenTimesWhatItsFollowersCouldApply() {
+        int requestRate = 15 * SLOW_APPLY_RATE;
+        List<Integer> slowNodeIds = slowDownTwoMembers(requestRate);
+        assertThat(measureOldestSeconds(requestRate, 20)).isLessThan(10);
+
+        // The starved nodes refuse their own clients.
+        assertThat(fixture.runLoad(requestRate, 10).goodput)
+                .isGreaterThan(0.9 * requestRate * (9 - slowNodeIds.size()) / 9);
+    }
+
+    @Test
     void grantsItsRateToPreferredRequestsFirst() {
-        slowDownTwoMembers(3 * SLOW_APPLY_RATE);
+        // Members at a third of their speed are not starved, so they apply their entries at once.
+        slowDownTwoMembers(3 * SLOW_APPLY_RATE, 3);
         fixture.runLoad(3 * SLOW_APPLY_RATE, 20);
         Predicate<String> isPreferred = key -> key.hashCode() % 8 == 0;
         fixture.keyPriority = key -> isPreferred.test(key) ? 2 : 1;
@@ -120,12 +132,17 @@ class SlowCopysetTest {
     }
 
     private List<Integer> slowDownTwoMembers(int requestRate) {
+        return slowDownTwoMembers(requestRate, CPU_SLOWDOWN);
+    }
+
+    private List<Integer> slowDownTwoMembers(int requestRate, int cpuSlowdown) {
         fixture.runLoad(requestRate, 3);
         List<Integer> slowNodeIds = listTwoMembers();
         fixture.onItemApplied = environment -> SimulatedProcess.consumeCpu(
-                environment, slowNodeIds.contains(environment.getNodeId()) ? APPLY_NANOS : 0);
+                environment,
+                slowNodeIds.contains(environment.getNodeId()) ? APPLY_NANOS * CPU_SLOWDOWN / cpuSlowdown : 0);
         for (int nodeId : slowNodeIds) {
-            fixture.cluster.getMachine(nodeId).setCpuSlowdown(CPU_SLOWDOWN);
+            fixture.cluster.getMachine(nodeId).setCpuSlowdown(cpuSlowdown);
             chargeDuplicates(fixture.cluster.getMachine(nodeId).getProcess(), 0);
         }
         return slowNodeIds;

@@ -113,7 +113,9 @@ final class RaftCluster {
 
     /** Any other halt fails the test. The restart itself may meet the failing disk. */
     private void restartAfterStoreFailure(SimulatedMachine<Node> machine, Throwable cause) {
-        if (!machine.hasInjectedWriteError()
+        boolean hasDamagedBacklog = cause instanceof RestartRequiredException
+                && String.valueOf(cause.getMessage()).contains("damaged entry");
+        if (!(machine.hasInjectedWriteError() || hasDamagedBacklog)
                 || !(isRestarting
                         ? cause instanceof UncheckedIOException
                         : cause instanceof RestartRequiredException)) {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +90,12 @@ class RaftFaultTest {
         assertThat(cluster.listStates(0)).noneMatch(SequenceStateMachine::hasLostMajority);
     }
 
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void keepsBothWhileStarvedFollowersLag(long seed) {
+        runFaults(seed, seed % 4 == 3 ? 4 : 1, RaftFaultTest::starveMachines);
+    }
+
     @ParameterizedTest(name = "coreCount={0}")
     @ValueSource(ints = {1, 4})
     void seedReproducesTheRun(int coreCount) {
@@ -114,8 +121,24 @@ class RaftFaultTest {
         cluster.verifyReplicas();
     }
 
-    /** In each round any node may crash, but only one loses durable data: that is the fault model. */
+    /** Starves up to two machines for seconds at a time, and leaves the others their CPU. */
+    private static void starveMachines(RaftCluster cluster) {
+        SplittableRandom random = cluster.simulation.getRandom();
+        cluster.applyCpuNanos = 300_000;
+        if (random.nextInt(3) == 0) {
+            cluster.nodes.listMachines().forEach(machine -> machine.setCpuSlowdown(1));
+            random.ints(2, 0, CLUSTER_SIZE)
+                    .forEach(nodeId -> cluster.nodes.getMachine(nodeId).setCpuSlowdown(100));
+            cluster.simulation.advanceTime(Duration.ofSeconds(3));
+        }
+    }
+
     static long runFaults(long seed, int coreCount) {
+        return runFaults(seed, coreCount, _ -> {});
+    }
+
+    /** In each round any node may crash, but only one loses durable data: that is the fault model. */
+    private static long runFaults(long seed, int coreCount, Consumer<RaftCluster> beforeFault) {
         // A small budget makes segments roll and lagging followers need state transfers.
         RaftCluster cluster = new RaftCluster(seed, CLUSTER_SIZE, machine -> {
             machine.setMemoryBudgetBytes(seed % 2 == 0 ? 200_000 : 4_000_000);
@@ -130,6 +153,7 @@ class RaftFaultTest {
             SimulatedMachine<RaftCluster.Node> damagedMachine = machines.get(random.nextInt(CLUSTER_SIZE));
             for (int fault = 0; fault < FAULTS_PER_ROUND; fault++) {
                 cluster.simulation.advanceTime(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 200 : 2_500)));
+                beforeFault.accept(cluster);
                 if (random.nextInt(4) == 0) {
                     damageStorage(damagedMachine, images, random);
                 } else {
@@ -210,6 +234,7 @@ class RaftFaultTest {
         cluster.nodes.getNetwork().clearFaults();
         for (SimulatedMachine<RaftCluster.Node> machine : cluster.nodes.listMachines()) {
             machine.resume();
+            machine.setCpuSlowdown(1);
             machine.setDiskStalled(false);
             repairDisk(machine.getDisk());
             startMachine(machine);

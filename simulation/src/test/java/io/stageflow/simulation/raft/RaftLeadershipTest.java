@@ -9,11 +9,13 @@ import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** All times are virtual, so the limits do not depend on the machine. */
@@ -187,6 +189,42 @@ class RaftLeadershipTest {
         cluster.simulation.advanceTime(Duration.ofSeconds(12));
         assertThat(cluster.countLedPartitions(0)).isEqualTo(PARTITIONS_PER_NODE);
         cluster.verifyReplicas();
+    }
+
+    @ParameterizedTest(name = "{0} ms of every {1}")
+    @CsvSource({"2000, 3000", "200, 400"})
+    void nodeThatPausesRepeatedlyIsSlowAndLeadsNothing(int pauseMillis, int periodMillis) {
+        RaftCluster cluster = startCluster(_ -> {});
+        SimulatedMachine<RaftCluster.Node> machine = cluster.nodes.getMachine(0);
+        for (int millis = 0; millis < 30_000; millis += periodMillis) {
+            machine.pause();
+            cluster.simulation.advanceTime(Duration.ofMillis(pauseMillis));
+            machine.resume();
+            cluster.simulation.advanceTime(Duration.ofMillis(periodMillis - pauseMillis));
+            if (millis > 6_000) {
+                assertThat(machine.getProcess().sumMetric("raft_node_slow")).isOne();
+                assertThat(cluster.sumMetric("raft_node_slow")).isOne();
+                assertThat(cluster.countLedPartitions(0)).isZero();
+            }
+        }
+        assertThat(cluster.sumMetric("node_cpu_starved")).isZero();
+    }
+
+    @Test
+    void everyNodeLearnsThatANodeIsSlowAndThatItHasRecovered() {
+        RaftCluster cluster = new RaftCluster(1, 40, _ -> {});
+        LongSupplier observerCount = () -> cluster.nodes.listRunningNodes().stream()
+                .filter(node -> node.membership().getPeerHealth().isSlow(0))
+                .count();
+        cluster.simulation.advanceTime(Duration.ofSeconds(2));
+
+        setSlow(cluster, 0, Resource.NETWORK, true);
+        cluster.simulation.runUntil(() -> observerCount.getAsLong() > 0, Duration.ofSeconds(10));
+        cluster.simulation.advanceTime(Duration.ofMillis(1_500));
+        assertThat(observerCount.getAsLong()).isEqualTo(40);
+
+        setSlow(cluster, 0, Resource.NETWORK, false);
+        cluster.simulation.runUntil(() -> observerCount.getAsLong() == 0, Duration.ofSeconds(12));
     }
 
     @Test

@@ -1,9 +1,11 @@
 package io.stageflow.cluster.raft.group;
 
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.raft.IncompatibleCodeException;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.wal.DetachedExecution;
+import io.stageflow.cluster.raft.wal.GroupLog;
 import io.stageflow.cluster.raft.wal.GroupState;
 import io.stageflow.core.scheduler.Clock;
 import io.stageflow.core.scheduler.Priority;
@@ -21,12 +23,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the committed entries and the confirmed queries of one group, in order. Owned by the event loop.
  *
+ * <p>A follower acknowledges entries first, and leaves the committed ones in the backlog of its {@link GroupLog}. The
+ * {@link ApplyPacer} admits them from there.
+ *
  * <p>With several cores, another thread computes the writes and results of the waiting steps, and the event loop stores
  * them. Only the event loop changes the state, so it can discard that work at any time and run the steps itself. It
  * does so for every entry that is not an operation, so terms and members take effect as soon as they commit.
  */
 final class ApplyQueue {
     private static final int STEP_OVERHEAD_BYTES = 256;
+    private static final int MAX_QUEUED_BACKLOG_BYTES = 256 << 10;
+    private static final byte[] EMPTY_RESULT = new byte[0];
 
     /** Calls a step, and returns null if the member has failed, in that call or before. */
     interface Guard {
@@ -40,28 +47,104 @@ final class ApplyQueue {
             Function<DetachedExecution, Supplier<byte[]>> prepare,
             CompletableFuture<byte @Nullable []> result) {}
 
-    private record PreparedSteps(List<Supplier<byte[]>> completions, boolean hasFailed, long durationNanos) {}
+    private record PreparedSteps(List<Supplier<byte[]>> completions, boolean hasFailed) {}
 
     private final RaftContext context;
+    private final int groupId;
+    private final GroupLog log;
     private final GroupState state;
     private final Guard guard;
     private final @Nullable TaskExecutor executor;
     private final ArrayDeque<Step> steps = new ArrayDeque<>();
     private @Nullable DetachedExecution runningExecution;
     private long queuedBytes;
+    /** The last entry that has become a step. */
+    private long admittedIndex;
+
+    private boolean isStopped;
 
     /** The state then lacks an entry, so no later step may be executed on it. */
     private boolean hasMemberFailed;
 
-    ApplyQueue(RaftContext context, GroupState state, Guard guard) {
+    ApplyQueue(RaftContext context, int groupId, GroupLog log, GroupState state, Guard guard) {
         this.context = context;
+        this.groupId = groupId;
+        this.log = log;
+        this.admittedIndex = state.getIndex();
         this.state = state;
         this.guard = guard;
         this.executor = state.isStateMachineThreadSafe() ? context.stateMachineExecutor : null;
     }
 
-    /** Completes, as the {@link Guard} returns, once the entry's writes are in the state. */
-    CompletableFuture<byte @Nullable []> addEntry(RaftEntry entry) {
+    /**
+     * Takes the next committed entry. If it {@code isAwaited} and no backlog precedes it, the result completes as the
+     * {@link Guard} returns, once the entry's writes are in the state. Otherwise the result is null.
+     */
+    @Nullable
+    CompletableFuture<byte @Nullable []> commitEntry(long index, boolean isAwaited) {
+        boolean hadBacklog = hasBacklog();
+        log.raiseCommitIndex(index);
+        if (isAwaited && !hadBacklog) {
+            return addEntry(log.loadEntry(index));
+        }
+        if (!isLagAllowed()) {
+            context.applyPacer.addDueEntry(this);
+        }
+        return null;
+    }
+
+    /** The cluster map is small, and the node acts on it. */
+    boolean isLagAllowed() {
+        return context.applyPacer.isLagAllowed() && groupId != ClusterMap.MAP_GROUP_ID;
+    }
+
+    boolean hasBacklog() {
+        return admittedIndex < log.getCommitIndex() && !isStopped && !hasMemberFailed;
+    }
+
+    /** Hands the backlog to the pacer. A leader answers nothing before its end, so it also takes half of the time. */
+    void onTick(boolean isLeader) {
+        Clock clock = context.environment.getEventLoop();
+        long endNanos = clock.getNanoTime() + RaftContext.TICK_INTERVAL.toNanos();
+        while (isLeader && hasBacklog() && hasCapacity() && clock.getNanoTime() - endNanos < 0) {
+            admitEntry();
+        }
+        if (hasBacklog()) {
+            context.applyPacer.addQueue(this);
+        }
+    }
+
+    /** Returns the position of the backlog in the write-ahead log, or less than any position if it is in memory. */
+    long getRank() {
+        long position = log.getFirstNeededWalPosition();
+        if (position == Long.MAX_VALUE) {
+            return groupId == ClusterMap.MAP_GROUP_ID ? -2 : -1;
+        }
+        return position;
+    }
+
+    /** Whether the other thread, if any, should get more steps. */
+    boolean hasCapacity() {
+        return queuedBytes < MAX_QUEUED_BACKLOG_BYTES;
+    }
+
+    /** Turns the first entry of the backlog into a step. */
+    void admitEntry() {
+        byte[] result = guard.callStep(() -> {
+            var _ = addEntry(log.loadEntry(admittedIndex + 1));
+            return EMPTY_RESULT;
+        });
+        hasMemberFailed |= result == null;
+    }
+
+    /** Runs the steps. The backlog stays in the log, for the next member. */
+    void stop() {
+        isStopped = true;
+        drainSteps();
+    }
+
+    private CompletableFuture<byte @Nullable []> addEntry(RaftEntry entry) {
+        admittedIndex = entry.getIndex();
         return addStep(entry.getSerializedSize(), entry.hasOperation(), () -> state.applyEntry(entry), execution -> {
             GroupState.PreparedEntry prepared = execution.prepareEntry(entry);
             return () -> state.storeEntry(prepared);
@@ -77,7 +160,7 @@ final class ApplyQueue {
     }
 
     /** Runs all steps before it returns, without waiting for another thread. */
-    void drainSteps() {
+    private void drainSteps() {
         if (runningExecution != null) {
             runningExecution.cancel();
         }
@@ -114,7 +197,6 @@ final class ApplyQueue {
                 threads.submit(Priority.INTERACTIVE, () -> prepareSteps(execution, batch)),
                 prepared -> {
                     if (!execution.isCancelled()) {
-                        context.followerBudget.recordMessages(0, prepared.durationNanos());
                         prepared.completions().forEach(this::completeFirstStep);
                         if (prepared.hasFailed() || hasMemberFailed) {
                             drainSteps();
@@ -128,8 +210,6 @@ final class ApplyQueue {
 
     /** Stops at a failure that the {@link Guard} handles, because the event loop then repeats the step. */
     private PreparedSteps prepareSteps(DetachedExecution execution, List<Step> batch) {
-        Clock clock = context.environment.getEventLoop();
-        long startNanos = clock.getNanoTime();
         List<Supplier<byte[]>> completions = new ArrayList<>(batch.size());
         boolean hasFailed = false;
         try {
@@ -137,7 +217,7 @@ final class ApplyQueue {
         } catch (CancellationException | UncheckedIOException | IncompatibleCodeException _) {
             hasFailed = true;
         }
-        return new PreparedSteps(completions, hasFailed, clock.getNanoTime() - startNanos);
+        return new PreparedSteps(completions, hasFailed);
     }
 
     private void completeFirstStep(Supplier<byte[]> completion) {

@@ -91,7 +91,7 @@ final class Elections {
                 restriction.raiseLossSuspicion(message.getVote().getLossSuspicion());
                 yield true;
             }
-            case ELECTION_TRIGGER -> canCampaign();
+            case ELECTION_TRIGGER -> canCampaign() && !hasBetterSuccessor(senderId);
             // Late entries of the previous leader would make this member refuse the vote that follows its pre-vote.
             case APPEND -> preVoteHoldTicks == 0 || message.getTerm() >= lastPreVoteTerm;
             case QUERY_CHECK -> message.getTerm() == log.getCurrentTerm();
@@ -185,14 +185,20 @@ final class Elections {
                         || state.getApplied().getMembers().getVoterIdsList().contains(candidateId));
     }
 
+    /** A leader may not know yet that this node is starved. */
+    private boolean hasBetterSuccessor(int leaderId) {
+        return context.health.isStarved(context.nodeId)
+                && node.listOtherVoterIds().stream().anyMatch(id -> id != leaderId && !context.health.isAvoided(id));
+    }
+
     private boolean canCampaign() {
         return node.isVoter(context.nodeId) && restriction.allowsVoteFor(log.getLastPosition());
     }
 
     /** Doubles with each term that committed nothing, so that rivals with a long round trip stop splitting the vote. */
     private int drawVotingTicks() {
-        int failedTermCount =
-                log.getCurrentTerm() - Math.max(startTerm, state.getApplied().getTerm());
+        int failedTermCount = log.getCurrentTerm()
+                - Math.max(startTerm, log.getCommittedPosition().getTerm());
         boolean hasSlowVoter = node.listOtherVoterIds().stream()
                 .anyMatch(id -> context.health.isSlow(id) && !context.membership.isSuspected(id));
         int minTicks = 1

@@ -4,8 +4,9 @@ import io.stageflow.control.peer.NodeCondition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A leader's view of which followers are live, and which are throttled. Owned by the event loop. */
+/** A leader's view of which followers are live, and which get their entries later. Owned by the event loop. */
 final class FollowerProgress {
     private static final int QUORUM_TIMEOUT_TICKS = 12;
     private static final int SLOW_QUORUM_TIMEOUT_TICKS = 50;
@@ -14,18 +15,15 @@ final class FollowerProgress {
 
     private static final int LIVE_FOLLOWER_TICKS = 5;
 
-    private static final int THROTTLE_TIMEOUT_TICKS = 6;
-    private static final int MAX_CREDIT_TICKS = 4;
-    private static final int CLOSE_ENTRY_COUNT = 32;
-    /** Leaves a slow follower's CPU to groups without a healthy majority. The rest keeps its speed measured. */
-    private static final int SLOW_BUDGET_DIVISOR = 10;
+    /** A follower that is silent for longer no longer spares a starved one its work. */
+    private static final int RESPONSIVE_FOLLOWER_TICKS = 6;
+
+    /** The answer to each retransmission would start another series of requests. */
+    static final int SLOW_RETRANSMISSION_TICKS = 20;
 
     static final int MAX_BATCH_SIZE_BYTES = 256 << 10;
 
     static final class Contact {
-        /** What the follower's {@link FollowerBudget} still allows. A batch may overdraw it. */
-        long creditBytes;
-
         int silentTicks;
         /**
          * Set until the follower answers. Meanwhile requests are empty, so a paused follower costs no memory or disk
@@ -34,6 +32,16 @@ final class FollowerProgress {
         boolean hasEntriesInFlight;
 
         boolean isReading;
+
+        /** The ticks for which a retransmission waits if the follower is slow or silent. 0 after an answer. */
+        int retransmissionTicks;
+
+        /** Whether the last request could not carry all entries. */
+        boolean isCatchingUp;
+
+        /** The second in which the next request was first withheld, if it was. */
+        @Nullable
+        Long withheldSecond;
 
         long sentQuerySequence;
     }
@@ -75,40 +83,42 @@ final class FollowerProgress {
         if (context.health.getCondition(followerId) == NodeCondition.STALLED) {
             return STALLED_QUORUM_TIMEOUT_TICKS;
         }
-        return context.health.isSlow(followerId) || isTransferActive ? SLOW_QUORUM_TIMEOUT_TICKS : QUORUM_TIMEOUT_TICKS;
+        // A follower that has just lost its CPU is silent before it can say so. If it is cut off instead, it campaigns.
+        boolean isOnlyFollowerSilent = context.health.isSuspected(followerId)
+                && !context.partnerAbsences.hasExited(followerId)
+                && context.health.hearsMostPartners();
+        return context.health.isSlow(followerId) || isOnlyFollowerSilent || isTransferActive
+                ? SLOW_QUORUM_TIMEOUT_TICKS
+                : QUORUM_TIMEOUT_TICKS;
     }
 
     void onTick() {
-        contacts.forEach((followerId, contact) -> {
+        contacts.values().forEach(contact -> {
             contact.silentTicks++;
-            long tickBytes = Math.ceilDiv(
-                    context.getBudgetBytesPerSecond(followerId) * RaftContext.TICK_INTERVAL.toMillis(),
-                    isOnlySlowFollower(followerId) ? 1000 * SLOW_BUDGET_DIVISOR : 1000);
-            contact.creditBytes = Math.min(
-                    contact.creditBytes + tickBytes, Math.min(MAX_CREDIT_TICKS * tickBytes, MAX_BATCH_SIZE_BYTES));
+            contact.retransmissionTicks = Math.max(0, contact.retransmissionTicks - 1);
         });
     }
 
+    /** Whether the follower is starved, and the healthy voters commit and confirm queries without it. */
+    boolean isSpared(int followerId) {
+        return context.health.isStarved(followerId)
+                && !context.health.isLocalNodeSlow()
+                && node.hasMajority(
+                        id -> !context.health.isSlow(id) && getContact(id).silentTicks < RESPONSIVE_FOLLOWER_TICKS);
+    }
+
     /**
-     * Lets a congested follower lag while the other voters commit without it. Of two such followers, the one behind
-     * lags.
+     * Returns whether the request that is due now must wait. Most of a request's cost does not depend on its size, so a
+     * spared follower gets one when the next second of the wall clock begins. The requests of all its leaders then tend
+     * to share one fsync.
      */
-    boolean isThrottled(int followerId) {
-        return context.getBudgetBytesPerSecond(followerId) > 0
-                && node.hasMajority(id -> context.getBudgetBytesPerSecond(id) == 0
-                        ? getContact(id).silentTicks < THROTTLE_TIMEOUT_TICKS
-                        : getContact(id).silentTicks < SLOW_QUORUM_TIMEOUT_TICKS / 2 && isAhead(id, followerId));
-    }
-
-    private boolean isOnlySlowFollower(int followerId) {
-        return context.health.isSlow(followerId) && node.hasMajority(id -> !context.health.isSlow(id));
-    }
-
-    /** Of two followers that are close, the one with the larger budget counts as ahead: fewer groups need it. */
-    private boolean isAhead(int followerId, int otherId) {
-        long leadCount = term.getMatchIndex(followerId) - term.getMatchIndex(otherId);
-        return Math.abs(leadCount) > CLOSE_ENTRY_COUNT
-                ? leadCount > 0
-                : context.getBudgetBytesPerSecond(followerId) > context.getBudgetBytesPerSecond(otherId);
+    boolean withholdRequest(int followerId) {
+        Contact contact = getContact(followerId);
+        long second = context.environment.getEventLoop().getEpochMillis() / 1000;
+        boolean mustWait = !contact.isCatchingUp
+                && (contact.withheldSecond == null || contact.withheldSecond == second)
+                && isSpared(followerId);
+        contact.withheldSecond = mustWait ? second : null;
+        return mustWait;
     }
 }

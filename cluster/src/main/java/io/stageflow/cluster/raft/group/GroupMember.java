@@ -33,9 +33,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's participation in the Raft protocol: one MicroRaft node, started from the applied state and the log after
- * it. The {@link Replica} discards it and starts another whenever it changes either from outside. Owned by the event
- * loop.
+ * A replica's participation in the Raft protocol: one MicroRaft node, started from the committed entries and the log
+ * after them. The {@link Replica} discards it and starts another whenever it changes either from outside. Owned by the
+ * event loop.
  */
 public final class GroupMember {
 
@@ -51,6 +51,7 @@ public final class GroupMember {
     private @Nullable Leadership leadership;
     private @Nullable RuntimeException stopCause;
     private boolean isRunning;
+    private int pendingRequestCount;
 
     public GroupMember(RaftContext context, int groupId, GroupLog log, GroupState state, VoteRestriction restriction) {
         this.context = context;
@@ -58,14 +59,14 @@ public final class GroupMember {
         this.log = log;
         this.state = state;
         this.restriction = restriction;
-        List<RaftEntry> entries = log.listUnappliedEntries();
+        List<RaftEntry> entries = log.listUncommittedEntries();
         this.scheduler = new MicroRaftScheduler(context.environment.getEventLoop());
-        this.applyQueue = new ApplyQueue(context, state, step -> callGuarded(() -> step.get()));
+        this.applyQueue = new ApplyQueue(context, groupId, log, state, step -> callGuarded(() -> step.get()));
         Callbacks callbacks = new Callbacks();
         this.node = new MicroRaftNode(RaftNode.newBuilder()
                 .setGroupId(groupId)
                 .setRestoredState(MicroRaftCodec.createRestoredState(
-                        context.nodeId, log.getCurrentTerm(), state.getApplied(), entries))
+                        context.nodeId, log.getCurrentTerm(), log.getCommittedState(), entries))
                 .setConfig(MicroRaftScheduler.createConfig(entries.size()))
                 .setExecutor(scheduler)
                 .setClock(scheduler.withZone(ZoneOffset.UTC))
@@ -85,12 +86,11 @@ public final class GroupMember {
     }
 
     /**
-     * Applies the committed entries and fails the other pending requests. The member sends and stores nothing
-     * afterwards.
+     * Answers the committed requests and fails the other pending ones. The member sends and stores nothing afterwards.
      */
     public void stop() {
         isRunning = false;
-        applyQueue.drainSteps();
+        applyQueue.stop();
         node.api.terminate().join();
     }
 
@@ -116,7 +116,7 @@ public final class GroupMember {
     /** Completes with null if the caller should try again, here or at another leader. */
     public CompletableFuture<byte @Nullable []> replicate(byte[] operation, @Nullable LeaderTime deadline) {
         Leadership leader = getLeadership();
-        if (leader == null || !leader.admitOperation(operation.length, deadline)) {
+        if (leader == null || applyQueue.hasBacklog() || !leader.admitOperation(operation.length, deadline)) {
             return CompletableFuture.completedFuture(null);
         }
         RaftEntry content = RaftEntry.newBuilder()
@@ -129,7 +129,7 @@ public final class GroupMember {
     /** Completes with null if the caller should try again, here or at another leader. */
     public CompletableFuture<byte @Nullable []> runQuery(byte[] query) {
         Leadership leader = getLeadership();
-        if (leader == null || !node.canRunQuery() || leader.hasExpiredOperation()) {
+        if (leader == null || applyQueue.hasBacklog() || !node.canRunQuery() || leader.hasExpiredOperation()) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<byte @Nullable []> result =
@@ -141,11 +141,13 @@ public final class GroupMember {
     /** MicroRaft's result is the future of the {@link ApplyQueue}, or null if this member has failed. */
     private CompletableFuture<byte @Nullable []> awaitResult(
             CompletableFuture<Ordered<CompletableFuture<byte @Nullable []>>> committed) {
+        pendingRequestCount++;
         return committed.handle(this::unwrapResult).thenCompose(applied -> applied);
     }
 
     private CompletableFuture<byte @Nullable []> unwrapResult(
             @Nullable Ordered<CompletableFuture<byte @Nullable []>> result, @Nullable Throwable failure) {
+        pendingRequestCount--;
         if (failure != null && !(failure instanceof RaftException && failure.getCause() == null)) {
             context.environment.halt(failure);
         }
@@ -178,6 +180,7 @@ public final class GroupMember {
 
     /** Advances the timeouts. With {@code mustNotLead}, the member neither leads nor campaigns. */
     public void onTick(boolean mustNotLead) {
+        applyQueue.onTick(node.isLeader());
         Leadership leader = getLeadership();
         if (leader != null) {
             elections.resetTimeout();
@@ -189,7 +192,7 @@ public final class GroupMember {
         } else {
             elections.onTick(mustNotLead);
         }
-        if (getLeaderId() != null && state.getApplied().getTerm() == log.getCurrentTerm()) {
+        if (getLeaderId() != null && log.getCommittedPosition().getTerm() == log.getCurrentTerm()) {
             restriction.clearLossSuspicion();
         }
         releaseMemory();
@@ -205,7 +208,11 @@ public final class GroupMember {
     private void releaseMemory() {
         Leadership leader = getLeadership();
         long replicatedIndex = leader != null ? leader.getReplicatedIndex() : Long.MAX_VALUE;
-        log.releaseMemory(replicatedIndex, context.getGroupBudgetBytes());
+        log.releaseMemory(replicatedIndex, context.getGroupBudgetBytes(), applyQueue.isLagAllowed());
+    }
+
+    private @Nullable CompletableFuture<byte @Nullable []> commitEntry(long index) {
+        return applyQueue.commitEntry(index, pendingRequestCount > 0 || node.isLeader());
     }
 
     private void appendEntries(List<LogEntry> entries) {
@@ -290,14 +297,13 @@ public final class GroupMember {
 
         @Override
         public @Nullable Object runOperation(long index, Object operation) {
-            return callGuarded(() -> operation instanceof byte[] query
-                    ? applyQueue.addQuery(query)
-                    : applyQueue.addEntry(log.getCachedEntry(index)));
+            return callGuarded(
+                    () -> operation instanceof byte[] query ? applyQueue.addQuery(query) : commitEntry(index));
         }
 
         @Override
         public void onInternalCommit(long index) {
-            var _ = callGuarded(() -> applyQueue.addEntry(log.getCachedEntry(index)));
+            var _ = callGuarded(() -> commitEntry(index));
         }
 
         @Override

@@ -127,15 +127,18 @@ public final class Leadership {
     void sendEntries(int followerId, long querySequence, long flowSequence) {
         long nextIndex = term.getNextIndex(followerId);
         Contact contact = followers.getContact(followerId);
-        boolean isThrottled = followers.isThrottled(followerId);
-        if (isThrottled && contact.creditBytes <= 0) {
-            // MicroRaft repeats the request when its backoff ends.
+        if (contact.retransmissionTicks > 0 && context.health.isAvoided(followerId)) {
+            // MicroRaft asks again when its backoff ends.
+            return;
+        }
+        if (followers.withholdRequest(followerId)) {
+            term.cancelBackoff(followerId);
             return;
         }
         contact.sentQuerySequence = querySequence;
-        int maxSizeBytes = Math.min(
-                isThrottled ? (int) contact.creditBytes : FollowerProgress.MAX_BATCH_SIZE_BYTES,
-                context.getMaxBatchSizeBytes(followerId));
+        contact.isCatchingUp = false;
+        contact.retransmissionTicks = FollowerProgress.SLOW_RETRANSMISSION_TICKS;
+        int maxSizeBytes = FollowerProgress.MAX_BATCH_SIZE_BYTES;
         long baseIndex = nextIndex == 1 && prefersStateTransfer(followerId)
                 ? Math.max(1, log.getBaseIndex())
                 : log.getBaseIndex();
@@ -177,14 +180,11 @@ public final class Leadership {
     private void sendBatch(int followerId, AppendEntries.Builder request, List<RaftEntry> entries) {
         Contact contact = followers.getContact(followerId);
         contact.hasEntriesInFlight = true;
-        if (followers.isThrottled(followerId)) {
-            contact.creditBytes -=
-                    entries.stream().mapToInt(RaftEntry::getSerializedSize).sum();
-        }
+        contact.isCatchingUp = entries.getLast().getIndex() < log.getLastIndex();
         context.sendMessage(followerId, createRequest(request.addAllEntries(entries)));
     }
 
-    /** MicroRaft confirms queries with its next append request, which a busy or throttled follower gets late. */
+    /** MicroRaft confirms queries with its next append request, which a busy follower gets late. */
     void sendQueryChecks() {
         if (!isCurrent() || !term.hasPendingQueries()) {
             return;
@@ -192,7 +192,7 @@ public final class Leadership {
         long querySequence = term.getQuerySequence();
         for (int followerId : listFollowerIds()) {
             Contact contact = followers.getContact(followerId);
-            if (contact.sentQuerySequence < querySequence) {
+            if (contact.sentQuerySequence < querySequence && !followers.isSpared(followerId)) {
                 contact.sentQuerySequence = querySequence;
                 context.sendMessage(
                         followerId, createMessage().setQueryCheck(querySequence).build());
@@ -225,6 +225,11 @@ public final class Leadership {
         Contact contact = followers.getContact(followerId);
         contact.silentTicks = 0;
         contact.hasEntriesInFlight = false;
+        contact.retransmissionTicks = 0;
+        if (context.health.isAvoided(followerId)) {
+            // MicroRaft may be waiting for the answer to a retransmission that was not sent.
+            term.cancelBackoff(followerId);
+        }
         AppendResult result = message.getAppendResult();
         if (result.getIsSuccess()) {
             // After a state transfer, the follower has applied entries that this leader never sent to it.
@@ -265,6 +270,12 @@ public final class Leadership {
     void onTick() {
         followers.onTick();
         members.onTick();
+        for (int followerId : listFollowerIds()) {
+            if (followers.getContact(followerId).withheldSecond != null) {
+                term.sendEntries(followerId);
+            }
+        }
+        sendQueryChecks();
         if (transfer.isActive()) {
             transfer.onTick();
         } else {
@@ -292,6 +303,47 @@ public final class Leadership {
         continueTransfer();
     }
 
+    /** Whether {@code followerId} is a voter whose missing entries are known, and fit one request. */
+    boolean canAbdicateTo(int followerId) {
+        if (!term.hasFollower(followerId) || !node.isVoter(followerId) || isDivergent.test(followerId)) {
+            return false;
+        }
+        long matchIndex = term.getMatchIndex(followerId);
+        return matchIndex > 0
+                && (matchIndex == log.getLastIndex()
+                        || (log.isCached(matchIndex + 1)
+                                && listMissingEntries(followerId).getLast().getIndex() == log.getLastIndex()));
+    }
+
+    /**
+     * Sends the followers their missing entries, asks {@code targetId} to campaign, and steps down. Unlike a transfer,
+     * this waits for no answer, which a starved node would read late. The pending requests fail.
+     */
+    void abdicateTo(int targetId) {
+        // The target may have lost its CPU at the same time. The other follower must then be able to win.
+        for (int followerId : listFollowerIds()) {
+            if (canAbdicateTo(followerId)) {
+                context.sendMessage(
+                        followerId,
+                        createRequest(AppendEntries.newBuilder()
+                                .setPrevious(log.getPosition(term.getMatchIndex(followerId)))
+                                .addAllEntries(listMissingEntries(followerId))));
+            }
+        }
+        sendElectionTrigger(targetId);
+        node.becomeFollower(log.getCurrentTerm());
+    }
+
+    private List<RaftEntry> listMissingEntries(int followerId) {
+        return log.getCachedBatch(term.getMatchIndex(followerId) + 1, FollowerProgress.MAX_BATCH_SIZE_BYTES);
+    }
+
+    private void sendElectionTrigger(int followerId) {
+        context.sendMessage(
+                followerId,
+                createMessage().setElectionTrigger(log.getLastPosition()).build());
+    }
+
     private void continueTransfer() {
         Integer transferTargetId = transfer.getTargetId();
         if (transferTargetId == null || getCommitIndex() < log.getLastIndex()) {
@@ -300,9 +352,7 @@ public final class Leadership {
         if (term.hasFollower(transferTargetId) && term.getMatchIndex(transferTargetId) == log.getLastIndex()) {
             // A follower that has timed out ignores the trigger until it hears from its leader again.
             context.sendMessage(transferTargetId, Objects.requireNonNull(createHeartbeat(transferTargetId)));
-            context.sendMessage(
-                    transferTargetId,
-                    createMessage().setElectionTrigger(log.getLastPosition()).build());
+            sendElectionTrigger(transferTargetId);
             transfer.onElectionTriggered(context.health.isLocalNodeSlow());
         }
     }

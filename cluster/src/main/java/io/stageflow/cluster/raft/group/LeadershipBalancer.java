@@ -7,6 +7,7 @@ import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.metrics.Metrics;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 
 /**
@@ -53,6 +54,9 @@ public final class LeadershipBalancer {
         int preferredId = context.leaderPlacement.getPreferredLeaderId(groupId);
         List<Integer> copyset = context.getCopysetNodeIds(groupId);
         boolean isLeaving = !copyset.contains(context.nodeId);
+        if (usesHealth && context.environment.getLoadMonitor().isStarved() && abdicate(leadership, copyset)) {
+            return;
+        }
         if (isLeaving || (usesHealth && health.isLocalNodeSlow())) {
             transferToBestMember(leadership, copyset, preferredId, id -> isLeaving || !health.isSlow(id));
         } else if (usesHealth
@@ -75,6 +79,21 @@ public final class LeadershipBalancer {
 
     private boolean isHealthy(int partnerId) {
         return !usesHealth || health.getCondition(partnerId) == NodeCondition.HEALTHY;
+    }
+
+    /**
+     * Returns false if no member can take over at once. One that has lost its CPU at the same time as this node has
+     * neither said so nor become suspected, but has sent fewer heartbeats.
+     */
+    private boolean abdicate(Leadership leadership, List<Integer> memberIds) {
+        Optional<Integer> targetId = memberIds.stream()
+                .filter(id -> !health.isAvoided(id) && leadership.canAbdicateTo(id))
+                .max(Comparator.comparingLong(health::countRecentHeartbeats));
+        targetId.ifPresent(id -> {
+            transferCount++;
+            leadership.abdicateTo(id);
+        });
+        return targetId.isPresent();
     }
 
     private void transferToBestMember(

@@ -161,6 +161,11 @@ final class MicroRaftNode {
             node.sendAppendEntriesRequest(new Endpoint(followerId));
         }
 
+        /** Lets the next request leave at once, because the last one was not sent. */
+        void cancelBackoff(int followerId) {
+            getFollower(followerId).resetRequestBackoff();
+        }
+
         /** Counts the leader's own log, through {@code index}, toward a commit. */
         void acknowledgeDurableIndex(long index) {
             state.flushedLogIndex(index);

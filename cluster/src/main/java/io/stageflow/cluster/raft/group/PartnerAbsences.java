@@ -96,7 +96,7 @@ public final class PartnerAbsences {
         return hasExited(followerId) || silenceNanos >= demotionDelay.toNanos() << getBackoffExponent(follower);
     }
 
-    private boolean hasExited(int partnerId) {
+    boolean hasExited(int partnerId) {
         return getPartner(partnerId).hasClosedConnection && membership.isSuspected(partnerId);
     }
 

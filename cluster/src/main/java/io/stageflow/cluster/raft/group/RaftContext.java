@@ -6,7 +6,6 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftMethods;
-import io.stageflow.cluster.raft.proto.FollowerLimits;
 import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.GroupMessageBatch;
 import io.stageflow.cluster.raft.wal.HighWaterMarks;
@@ -17,7 +16,6 @@ import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,13 +43,12 @@ public final class RaftContext {
     /** One thread for catch-up reads, state transfers and flushes of the store, in submission order. */
     public final TaskExecutor background;
 
-    public final FollowerBudget followerBudget = new FollowerBudget();
+    public final ApplyPacer applyPacer;
 
     /** The threads of the {@link ApplyQueue}s, or null with one core. Their reads of the store may block. */
     final @Nullable TaskExecutor stateMachineExecutor;
 
     private final Map<Integer, List<GroupMessage>> outbox = new LinkedHashMap<>();
-    private final Map<Integer, FollowerLimits> followerLimits = new HashMap<>();
     private int outboxSizeBytes;
     private long groupBudgetBytes;
     private boolean isFlushingStore;
@@ -63,6 +60,7 @@ public final class RaftContext {
         this.membership = membership;
         this.health = membership.getPeerHealth();
         this.partnerAbsences = new PartnerAbsences(nodeId, membership, environment.getEventLoop());
+        this.applyPacer = new ApplyPacer(environment);
         this.leaderPlacement = new LeaderPlacement(membership);
         this.background = environment.createBlockingExecutor("raft-background", 1);
         this.highWaterMarks = new HighWaterMarks(environment, background);
@@ -86,22 +84,6 @@ public final class RaftContext {
 
     public void setReplicaCount(int replicaCount) {
         groupBudgetBytes = MemoryShare.RAFT_LOGS.getBytes(environment) / 4 / Math.max(1, replicaCount);
-    }
-
-    public void setFollowerLimits(int partnerId, FollowerLimits limits) {
-        followerLimits.put(partnerId, limits);
-    }
-
-    /** Returns the follower's {@link FollowerBudget} per group, or 0 for no limit. */
-    long getBudgetBytesPerSecond(int followerId) {
-        return followerLimits
-                .getOrDefault(followerId, FollowerLimits.getDefaultInstance())
-                .getBytesPerSecond();
-    }
-
-    int getMaxBatchSizeBytes(int followerId) {
-        FollowerLimits limits = followerLimits.getOrDefault(followerId, FollowerLimits.getDefaultInstance());
-        return limits.getBytesPerSecond() == 0 ? Integer.MAX_VALUE : limits.getMaxBatchSizeBytes();
     }
 
     public List<Integer> getCopysetNodeIds(int groupId) {

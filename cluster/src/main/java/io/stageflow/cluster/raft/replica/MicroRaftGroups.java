@@ -5,12 +5,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.GroupStateMachine;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.raft.RaftMethods;
 import io.stageflow.cluster.raft.ReplicaStatus;
-import io.stageflow.cluster.raft.group.FollowerBudget;
 import io.stageflow.cluster.raft.group.Leadership;
 import io.stageflow.cluster.raft.group.LeadershipBalancer;
 import io.stageflow.cluster.raft.group.RaftContext;
@@ -44,6 +44,8 @@ import org.jspecify.annotations.Nullable;
  * passes them their messages and ticks. Owned by the event loop.
  */
 public final class MicroRaftGroups implements RaftGroups {
+    /** Per replica: the entries of a few seconds. */
+    private static final int SIGNIFICANT_BACKLOG_ENTRY_COUNT = 16;
 
     private final RaftContext context;
     private final GroupStateMachine partitionStateMachine;
@@ -53,11 +55,9 @@ public final class MicroRaftGroups implements RaftGroups {
     private final StateSender stateSender;
     private final LeadershipBalancer balancer;
     private final MembersFlusher membersFlusher;
-    private final FollowerBudget followerBudget;
     private final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
     private List<Integer> partnerIds = List.of();
     private List<Integer> sourceGroupIds = List.of();
-    private long lastTickNanos;
 
     public MicroRaftGroups(
             NodeEnvironment environment,
@@ -72,7 +72,6 @@ public final class MicroRaftGroups implements RaftGroups {
         this.router = new RequestRouter(context);
         this.stateSender = new StateSender(context);
         this.balancer = new LeadershipBalancer(context);
-        this.followerBudget = context.followerBudget;
         this.membersFlusher = new MembersFlusher(context);
         Metrics metrics = environment.getMetrics();
         for (ReplicaStatus.Phase phase : ReplicaStatus.Phase.values()) {
@@ -87,6 +86,8 @@ public final class MicroRaftGroups implements RaftGroups {
         }
         metrics.registerGauge("raft_two_voter_replicas", "Replicas whose group needs both of two voters", () ->
                 (double) listTwoVoterStatuses().size());
+        metrics.registerGauge("raft_backlog_entries", "Committed entries that are not applied yet", () ->
+                (double) countBacklogEntries());
         metrics.registerGauge(
                 "raft_log_memory_bytes",
                 "Cached entries and log positions of all replicas",
@@ -115,7 +116,7 @@ public final class MicroRaftGroups implements RaftGroups {
         rpc.addDisconnectListener(nodeId -> replicas.values().forEach(replica -> replica.onDisconnect(nodeId)));
         context.membership.registerHeartbeatExtension(Membership.HeartbeatTopic.RAFT, new Heartbeats());
         context.membership.addMapListener(this::updateMap);
-        lastTickNanos = context.environment.getEventLoop().getNanoTime();
+        context.environment.scheduleMaintenance(RaftContext.TICK_INTERVAL, wal::checkStore);
         context.environment.getEventLoop().scheduleRepeatedly(RaftContext.TICK_INTERVAL, this::onTick);
     }
 
@@ -285,7 +286,6 @@ public final class MicroRaftGroups implements RaftGroups {
         boolean hasCapacity = wal.hasCapacity();
         // A replica that stored members whom its map lacks would make others' probes take them for removed nodes.
         boolean isMapStale = batch.getMapEpoch() > context.membership.getMap().epoch();
-        long startNanos = context.environment.getEventLoop().getNanoTime();
         for (GroupMessage message : batch.getMessagesList()) {
             Replica replica = replicas.get(message.getGroupId());
             if (replica != null
@@ -295,8 +295,6 @@ public final class MicroRaftGroups implements RaftGroups {
                 replica.handleMessage(senderId, message);
             }
         }
-        followerBudget.recordMessages(
-                batch.getSerializedSize(), context.environment.getEventLoop().getNanoTime() - startNanos);
     }
 
     /** Such messages need no capacity, because the leader's budget bounds the uncommitted entries. */
@@ -307,14 +305,6 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     private void onTick() {
-        wal.checkStore();
-        long nowNanos = context.environment.getEventLoop().getNanoTime();
-        followerBudget.onTick(
-                nowNanos - lastTickNanos,
-                context.health.getReport(context.nodeId).cpuDelayNanos(),
-                context.health.isLocalNodeSlow(),
-                replicas.size());
-        lastTickNanos = nowNanos;
         balancer.onTick();
         if (replicas.values().removeIf(Replica::isRemoved)) {
             updateMap(context.membership.getMap());
@@ -337,18 +327,33 @@ public final class MicroRaftGroups implements RaftGroups {
         context.highWaterMarks.onTick();
         stateSender.onTick();
         membersFlusher.onTick(replicas);
-        limitLogPositions();
+        limitLogs();
     }
 
-    private void limitLogPositions() {
-        if (replicas.values().stream()
-                        .mapToLong(replica -> replica.log.getPositionBytes())
-                        .sum()
-                > context.getPositionBudgetBytes()) {
+    /** A node may lag only as far as its disk and the memory for log positions allow. */
+    private void limitLogs() {
+        long positionBytes = replicas.values().stream()
+                .mapToLong(replica -> replica.log.getPositionBytes())
+                .sum();
+        long backlogCount = countBacklogEntries();
+        context.environment
+                .getLoadMonitor()
+                .starvation
+                .setBacklogged(backlogCount > (long) SIGNIFICANT_BACKLOG_ENTRY_COUNT * replicas.size());
+        context.applyPacer.setLagPossible(context.membership.getMap().formatVersion() >= FormatVersions.LAGGING_APPLY
+                && backlogCount * Long.BYTES < context.getPositionBudgetBytes() / 2
+                && wal.canRetainBacklog());
+        if (positionBytes > context.getPositionBudgetBytes()) {
             Collections.max(replicas.values(), Comparator.comparingLong(replica -> replica.log.getPositionBytes()))
                     .log
                     .discardOldestPositions();
         }
+    }
+
+    private long countBacklogEntries() {
+        return replicas.values().stream()
+                .mapToLong(replica -> replica.log.getCommitIndex() - replica.state.getIndex())
+                .sum();
     }
 
     /** While a group moves, some of its members share no copyset, and exchange no node heartbeats. */
@@ -372,13 +377,12 @@ public final class MicroRaftGroups implements RaftGroups {
                 }
             }
             partnerIds.stream().filter(context.membership::isSuspected).forEach(batch::addSuspectedNodeIds);
-            return batch.setLimits(followerBudget.getLimits()).build().toByteString();
+            return batch.build().toByteString();
         }
 
         @Override
         public void onPayload(int partnerNodeId, ByteString payload) throws InvalidProtocolBufferException {
             GroupMessageBatch batch = GroupMessageBatch.parseFrom(payload);
-            context.setFollowerLimits(partnerNodeId, batch.getLimits());
             context.partnerAbsences.recordHeartbeat(partnerNodeId, batch.getSuspectedNodeIdsList());
             handleMessages(partnerNodeId, batch);
         }
@@ -392,7 +396,17 @@ public final class MicroRaftGroups implements RaftGroups {
 
         @Override
         public void appendCheckpoint() {
+            // A checkpoint repeats every cached entry that is not applied.
+            context.applyPacer.admitDueEntries();
             replicas.values().forEach(replica -> replica.log.appendCheckpoint());
+        }
+
+        @Override
+        public long getFirstNeededPosition() {
+            return replicas.values().stream()
+                    .mapToLong(replica -> replica.log.getFirstNeededWalPosition())
+                    .min()
+                    .orElse(Long.MAX_VALUE);
         }
 
         @Override

@@ -205,7 +205,7 @@ final class Replica {
                 .setMapEpoch(context.membership.getMap().epoch())
                 .setTerm(log.getCurrentTerm())
                 .setLast(log.getLastPosition())
-                .setApplied(areMembersUnflushed ? AppliedState.getDefaultInstance() : state.getApplied())
+                .setApplied(areMembersUnflushed ? AppliedState.getDefaultInstance() : log.getCommittedState())
                 .setCode(state.describeCode())
                 .addAllVoterIds(listLatestVoterIds())
                 .setPendingMembersIndex(findPendingMembersIndex())
@@ -264,7 +264,7 @@ final class Replica {
                 log.onTick();
             }
             if (!isRestarting) {
-                context.highWaterMarks.raiseCommittedMark(groupId, state.getPosition());
+                context.highWaterMarks.raiseCommittedMark(groupId, log.getCommittedPosition());
                 advanceProbe();
                 advanceStateTransfer();
                 if (!isLogFailing) {
@@ -467,7 +467,7 @@ final class Replica {
     }
 
     private long findPendingMembersIndex() {
-        return log.listUnappliedEntries().stream()
+        return log.listUncommittedEntries().stream()
                 .filter(entry -> entry.hasMembers() && !entry.getMembers().getIsDemotion())
                 .mapToLong(RaftEntry::getIndex)
                 .max()
@@ -475,11 +475,11 @@ final class Replica {
     }
 
     private List<Integer> listLatestVoterIds() {
-        return log.listUnappliedEntries().reversed().stream()
+        return log.listUncommittedEntries().reversed().stream()
                 .filter(RaftEntry::hasMembers)
                 .map(RaftEntry::getMembers)
                 .findFirst()
-                .orElse(state.getApplied().getMembers())
+                .orElse(log.getCommittedState().getMembers())
                 .getVoterIdsList();
     }
 }

@@ -1,24 +1,28 @@
 package io.stageflow.cluster.raft.wal;
 
+import io.stageflow.cluster.raft.proto.AppliedState;
+import io.stageflow.cluster.raft.proto.GroupMembers;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.StateChecksum;
 import io.stageflow.cluster.raft.proto.WalRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.AbstractList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 
 /**
  * One group's part of the {@link WriteAheadLog}: its current term, and the entries after {@code baseIndex}. A suffix
- * that includes all unapplied entries is cached; of older entries only the position stays in memory. Owned by the event
- * loop.
+ * that includes all uncommitted entries is cached; of older entries only the position stays in memory. The committed
+ * entries that are not applied yet are the <em>backlog</em>. Owned by the event loop.
  */
 public final class GroupLog {
     /** Raft's order of logs by their last entry. */
@@ -28,6 +32,7 @@ public final class GroupLog {
     public static final int MAX_BATCH_ENTRY_COUNT = 256;
 
     private static final int IDLE_CHECKSUM_DELAY_TICKS = 5;
+    private static final int READ_AHEAD_BYTES = 64 << 10;
 
     private final int groupId;
     private final WriteAheadLog wal;
@@ -35,7 +40,13 @@ public final class GroupLog {
     private final LongArrayList walPositions = new LongArrayList();
     private final NavigableMap<Long, Integer> termsByFirstIndex = new TreeMap<>();
     private final Long2ObjectOpenHashMap<RaftEntry> cache = new Long2ObjectOpenHashMap<>();
+    /** The membership entries that are not applied yet, cached or not. */
+    private final NavigableMap<Long, GroupMembers> membersByIndex = new TreeMap<>();
+    /** Consecutive entries of the backlog that were read back. */
+    private final ArrayDeque<RaftEntry> readAheadEntries = new ArrayDeque<>();
+
     private long cacheSizeBytes;
+    private long commitIndex;
     private long baseIndex;
     private int currentTerm;
     private long lastWalPosition = -1;
@@ -85,22 +96,83 @@ public final class GroupLog {
         return cache.containsKey(index);
     }
 
-    public RaftEntry getCachedEntry(long index) {
+    private RaftEntry getCachedEntry(long index) {
         return Objects.requireNonNull(cache.get(index));
+    }
+
+    /** Returns an entry that is not applied yet. Blocks to read an evicted one, so callers ask in ascending order. */
+    public RaftEntry loadEntry(long index) {
+        if (isCached(index)) {
+            return getCachedEntry(index);
+        }
+        if (readAheadEntries.isEmpty() || readAheadEntries.element().getIndex() != index) {
+            readAheadEntries.clear();
+            readAheadEntries.addAll(wal.loadEntries(listEvictedPositions(index), READ_AHEAD_BYTES));
+        }
+        return readAheadEntries.remove();
+    }
+
+    /** Returns the last index that this replica knows to be committed. */
+    public long getCommitIndex() {
+        return Math.max(commitIndex, state.getIndex());
+    }
+
+    public LogPosition getCommittedPosition() {
+        return commitIndex > state.getIndex() ? getPosition(commitIndex) : state.getPosition();
+    }
+
+    public void raiseCommitIndex(long index) {
+        commitIndex = Math.max(commitIndex, index);
+    }
+
+    /** Returns the position and the members that the state will have once the backlog is applied. */
+    public AppliedState getCommittedState() {
+        if (commitIndex <= state.getIndex()) {
+            return state.getApplied();
+        }
+        AppliedState.Builder committed =
+                state.getApplied().toBuilder().setIndex(commitIndex).setTerm(getTerm(commitIndex));
+        Map.Entry<Long, GroupMembers> change = membersByIndex.floorEntry(commitIndex);
+        if (change != null && change.getKey() > state.getIndex()) {
+            committed.setMembers(change.getValue()).setMembersIndex(change.getKey());
+        }
+        return committed.build();
+    }
+
+    /** Returns the position in the write-ahead log from which a start needs records that no checkpoint repeats. */
+    public long getFirstNeededWalPosition() {
+        return hasEvictedBacklog() ? walPositions.getLong(getOffset(state.getIndex() + 1)) : Long.MAX_VALUE;
+    }
+
+    private boolean hasEvictedBacklog() {
+        return state.getIndex() >= baseIndex && state.getIndex() + 1 < getFirstCachedIndex();
     }
 
     public long getMemoryBytes() {
         return cacheSizeBytes + getPositionBytes();
     }
 
-    public List<RaftEntry> listUnappliedEntries() {
-        return listUnappliedEntries(getLastIndex());
+    public List<RaftEntry> listUncommittedEntries() {
+        return listEntries(getCommitIndex() + 1, getLastIndex());
     }
 
-    private List<RaftEntry> listUnappliedEntries(long lastIndex) {
-        return LongStream.rangeClosed(state.getIndex() + 1, lastIndex)
-                .mapToObj(this::getCachedEntry)
-                .toList();
+    /** Returns a view that loads the backlog as it is traversed. */
+    public List<RaftEntry> listUnappliedEntries() {
+        return listEntries(state.getIndex() + 1, getLastIndex());
+    }
+
+    private List<RaftEntry> listEntries(long firstIndex, long lastIndex) {
+        return new AbstractList<>() {
+            @Override
+            public RaftEntry get(int offset) {
+                return loadEntry(firstIndex + offset);
+            }
+
+            @Override
+            public int size() {
+                return (int) Math.max(0, lastIndex - firstIndex + 1);
+            }
+        };
     }
 
     /** Returns one request's worth of cached entries. */
@@ -118,9 +190,13 @@ public final class GroupLog {
 
     /** Reads one request's worth of evicted entries. The result is empty if the first one is unreadable. */
     public CompletableFuture<List<RaftEntry>> readBatch(long firstIndex, int maxSizeBytes) {
+        return wal.readEntries(listEvictedPositions(firstIndex), maxSizeBytes);
+    }
+
+    private long[] listEvictedPositions(long firstIndex) {
         long[] positions = new long[(int) Math.min(MAX_BATCH_ENTRY_COUNT, getFirstCachedIndex() - firstIndex)];
         walPositions.getElements(getOffset(firstIndex), positions, 0, positions.length);
-        return wal.readEntries(positions, maxSizeBytes);
+        return positions;
     }
 
     public void raiseTerm(int term) {
@@ -145,7 +221,7 @@ public final class GroupLog {
         if (state.getApplied().hasChecksum()
                 && state.getIndex() != checksumIndex
                 && ++idleTicks >= IDLE_CHECKSUM_DELAY_TICKS) {
-            wal.appendRecord(createRecord().build());
+            wal.appendUnawaitedRecord(createRecord().build());
         }
     }
 
@@ -158,7 +234,7 @@ public final class GroupLog {
     public void appendCheckpoint() {
         if (currentTerm > 0) {
             lastWalPosition = wal.appendRecord(createRecord().build());
-            for (RaftEntry entry : listUnappliedEntries()) {
+            for (RaftEntry entry : listEntries(Math.max(state.getIndex() + 1, getFirstCachedIndex()), getLastIndex())) {
                 walPositions.set(getOffset(entry.getIndex()), writeEntry(entry));
             }
         }
@@ -188,9 +264,10 @@ public final class GroupLog {
             addEntry(entry, walPosition);
         }
         while (state.getIndex() < Math.min(record.getCommitIndex(), entry.getIndex())) {
-            state.applyEntry(getCachedEntry(state.getIndex() + 1));
+            state.applyEntry(loadEntry(state.getIndex() + 1));
         }
-        while (!cache.isEmpty() && getFirstCachedIndex() <= state.getIndex()) {
+        raiseCommitIndex(Math.min(record.getLaggingCommitIndex(), entry.getIndex()));
+        while (!cache.isEmpty() && getFirstCachedIndex() <= getCommitIndex()) {
             evictEntry(getFirstCachedIndex());
         }
     }
@@ -198,7 +275,7 @@ public final class GroupLog {
     private void replayToChecksum(StateChecksum checksum) {
         long lastIndex = checksum.getPosition().getIndex();
         if (lastIndex > state.getIndex() && contains(checksum.getPosition()) && contains(state.getPosition())) {
-            state.replayEntries(listUnappliedEntries(lastIndex), checksum.getValue());
+            state.replayEntries(listEntries(state.getIndex() + 1, lastIndex), checksum.getValue());
         }
     }
 
@@ -212,14 +289,21 @@ public final class GroupLog {
         currentTerm = Math.max(currentTerm, state.getPosition().getTerm());
     }
 
-    /** Evicts applied, durable entries that are at most {@code replicatedIndex} or exceed {@code budgetBytes}. */
-    public void releaseMemory(long replicatedIndex, long budgetBytes) {
+    /**
+     * Evicts durable entries that are at most {@code replicatedIndex} or exceed {@code budgetBytes}: the applied ones,
+     * and with {@code evictsBacklog} all committed ones, from then on until the backlog is applied.
+     */
+    public void releaseMemory(long replicatedIndex, long budgetBytes, boolean evictsBacklog) {
+        long lastIndex = evictsBacklog || hasEvictedBacklog() ? getCommitIndex() : state.getIndex();
         for (long index = getFirstCachedIndex();
-                index <= state.getIndex()
+                index <= lastIndex
                         && (index <= replicatedIndex || cacheSizeBytes > budgetBytes)
                         && wal.isDurable(walPositions.getLong(getOffset(index)));
                 index++) {
             evictEntry(index);
+        }
+        while (!membersByIndex.isEmpty() && membersByIndex.firstKey() <= state.getIndex()) {
+            membersByIndex.pollFirstEntry();
         }
     }
 
@@ -239,9 +323,9 @@ public final class GroupLog {
         discardThrough(baseIndex + count);
     }
 
-    /** Forgets the evicted entries up to {@code index}. A follower that needs them gets a state transfer. */
+    /** Forgets the applied, evicted entries up to {@code index}. A follower that needs them gets a state transfer. */
     public void discardThrough(long index) {
-        long newBaseIndex = Math.min(index, getFirstCachedIndex() - 1);
+        long newBaseIndex = Math.min(Math.min(index, state.getIndex()), getFirstCachedIndex() - 1);
         if (newBaseIndex > baseIndex) {
             termsByFirstIndex.put(newBaseIndex, getTerm(newBaseIndex));
             termsByFirstIndex.headMap(newBaseIndex).clear();
@@ -256,6 +340,7 @@ public final class GroupLog {
                 .setEntry(entry)
                 .setPreviousTerm(getTerm(entry.getIndex() - 1))
                 .setCommitIndex(state.getIndex())
+                .setLaggingCommitIndex(commitIndex > state.getIndex() ? commitIndex : 0)
                 .build());
         return lastWalPosition;
     }
@@ -270,12 +355,18 @@ public final class GroupLog {
 
     private void addEntry(RaftEntry entry, long walPosition) {
         for (long index = getLastIndex(); index >= entry.getIndex(); index--) {
+            commitIndex = Math.min(commitIndex, index - 1);
+            readAheadEntries.clear();
+            membersByIndex.remove(index);
             evictEntry(index);
             termsByFirstIndex.remove(index);
             walPositions.removeLong(getOffset(index));
         }
         if (getTerm(entry.getIndex() - 1) != entry.getTerm()) {
             termsByFirstIndex.put(entry.getIndex(), entry.getTerm());
+        }
+        if (entry.hasMembers()) {
+            membersByIndex.put(entry.getIndex(), entry.getMembers());
         }
         walPositions.add(walPosition);
         cache.put(entry.getIndex(), entry);
@@ -292,6 +383,9 @@ public final class GroupLog {
     private void resetTo(LogPosition base) {
         baseIndex = base.getIndex();
         walPositions.clear();
+        commitIndex = 0;
+        membersByIndex.clear();
+        readAheadEntries.clear();
         cache.clear();
         cacheSizeBytes = 0;
         termsByFirstIndex.clear();

@@ -4,6 +4,7 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.io.RestartRequiredException;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.WalRecord;
 import io.stageflow.control.peer.PeerHealth;
@@ -12,6 +13,7 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,12 +32,13 @@ public final class WriteAheadLog {
     private static final long MAX_SEGMENT_SIZE_BYTES = 16 << 20;
     private static final int RETAINED_SEGMENT_COUNT = 16;
 
-    /** The bound on retained segments if they are not full. */
+    /** The bound on retained segments if they are not full, or if they hold a backlog. */
     private static final int MAX_SEGMENT_COUNT = 256;
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration FLUSH_RETRY_DELAY = Duration.ofSeconds(10);
     private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
+    private static final int SCRUBS_PER_UNAWAITED_WRITE = 4;
     private static final int SCRUB_STEP_BYTES = 512 << 10;
 
     /** A checkpoint at this age leaves an idle node almost nothing to scrub, and bounds the replay of a quiet one. */
@@ -46,8 +49,13 @@ public final class WriteAheadLog {
 
     /** The groups whose records the log holds. */
     public interface Owner extends WalSegments.RecordVisitor {
-        /** Appends again all that the key-value store does not hold, so that recovery needs no earlier segment. */
+        /** Appends again all that the key-value store does not hold, except for evicted backlogs. */
         void appendCheckpoint();
+
+        /** Returns the lowest {@link GroupLog#getFirstNeededWalPosition}. */
+        default long getFirstNeededPosition() {
+            return Long.MAX_VALUE;
+        }
 
         void onSegmentsDeleted(long firstPosition);
     }
@@ -89,6 +97,7 @@ public final class WriteAheadLog {
     private boolean isFailing;
     private boolean isStoreWritable = true;
     private boolean needsNewSegment;
+    private volatile boolean hasSpaceForBacklog = true;
     private long segmentEndOffset;
     private int flushedSegmentId;
     private long scrubPosition;
@@ -130,10 +139,22 @@ public final class WriteAheadLog {
     /** Queues {@code record} and returns its position. */
     long appendRecord(WalRecord record) {
         long position = pending.position + pending.sizeBytes;
-        pending.records.add(record);
-        pending.sizeBytes += WalSegments.getStoredSizeBytes(record);
+        queueRecord(record);
         scheduleWrite();
         return position;
+    }
+
+    /** Queues a record for which nothing waits. A starved node leaves it to a later write. */
+    void appendUnawaitedRecord(WalRecord record) {
+        queueRecord(record);
+        if (!environment.getLoadMonitor().isStarved()) {
+            scheduleWrite();
+        }
+    }
+
+    private void queueRecord(WalRecord record) {
+        pending.records.add(record);
+        pending.sizeBytes += WalSegments.getStoredSizeBytes(record);
     }
 
     boolean isDurable(long position) {
@@ -167,6 +188,38 @@ public final class WriteAheadLog {
                 && pending.sizeBytes - pending.checkpointSizeBytes + waiterCount * waiterSizeBytes < maxPendingBytes;
     }
 
+    /**
+     * Whether the backlogs may span more segments. They may span those that the erasure period lets the log retain,
+     * while the disk has free space for all of them.
+     */
+    public boolean canRetainBacklog() {
+        int segmentId = WalSegments.getSegmentId(pending.position);
+        return hasSpaceForBacklog && segmentId - getFirstNeededSegmentId(segmentId) < maxRetainedCount;
+    }
+
+    private int getFirstNeededSegmentId(int checkpointSegmentId) {
+        return Math.min(checkpointSegmentId, WalSegments.getSegmentId(owner.getFirstNeededPosition()));
+    }
+
+    /**
+     * Reads at least the first of the durable entries at {@code positions}, and blocks. If that is damaged, the node
+     * restarts, so that its group catches up as after a rollback.
+     */
+    List<RaftEntry> loadEntries(long[] positions, int maxSizeBytes) {
+        try {
+            List<RaftEntry> entries = segments.readEntries(positions, maxSizeBytes);
+            if (entries.isEmpty()) {
+                throw new RestartRequiredException(
+                        "segmentId=%d of the Raft log has a damaged entry that is not applied yet"
+                                .formatted(WalSegments.getSegmentId(positions[0])),
+                        null);
+            }
+            return entries;
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
     /** Reads durable entries at catch-up priority, as {@link WalSegments#readEntries} does. */
     CompletableFuture<List<RaftEntry>> readEntries(long[] positions, int maxSizeBytes) {
         return background.submit(Priority.CATCH_UP, () -> segments.readEntries(positions, maxSizeBytes));
@@ -177,11 +230,11 @@ public final class WriteAheadLog {
      * not.
      */
     public CompletableFuture<Boolean> verifyRecords() {
-        if (!hasCapacity()) {
-            return CompletableFuture.completedFuture(false);
-        }
         long endPosition = pending.position + pending.sizeBytes;
         int segmentId = WalSegments.getSegmentId(endPosition);
+        if (!hasCapacity() || getFirstNeededSegmentId(segmentId) < segmentId) {
+            return CompletableFuture.completedFuture(false);
+        }
         long firstPosition = WalSegments.getFirstPosition(segmentId);
         boolean needsEarlierSegments = flushedSegmentId != segmentId;
         CompletableFuture<Void> durable = new CompletableFuture<>();
@@ -209,13 +262,15 @@ public final class WriteAheadLog {
         long firstPosition = WalSegments.getFirstPosition(segmentId);
         long startPosition =
                 scrubPosition > firstPosition && scrubPosition < endPosition ? scrubPosition : firstPosition;
-        scrubCount++;
+        if (++scrubCount % SCRUBS_PER_UNAWAITED_WRITE == 0) {
+            scheduleWrite();
+        }
         if (scrubCount > erasureSegmentAge.dividedBy(SCRUB_INTERVAL)
                 || (scrubCount > MAX_SEGMENT_AGE.dividedBy(SCRUB_INTERVAL)
                         && endPosition - firstPosition > MIN_AGED_SEGMENT_SIZE_BYTES)) {
             requestNewSegment();
         }
-        if (startPosition == endPosition) {
+        if (startPosition == endPosition || environment.getLoadMonitor().isStarved()) {
             scheduleScrub();
             return;
         }
@@ -307,16 +362,21 @@ public final class WriteAheadLog {
     }
 
     private void deleteOldSegments(int checkpointSegmentId) {
+        int firstNeededId = getFirstNeededSegmentId(checkpointSegmentId);
+        int backlogCount = checkpointSegmentId - firstNeededId;
         CompletableFuture<Long> deletion = background.submit(Priority.CATCH_UP, () -> {
+            hasSpaceForBacklog = environment.getDisk().getFreeBytes() > MAX_SEGMENT_COUNT * segmentSizeBytes;
             environment.getKeyValueStore().flush();
             return segments.deleteOldSegments(
-                    checkpointSegmentId, RETAINED_SEGMENT_COUNT * segmentSizeBytes, maxRetainedCount);
+                    firstNeededId,
+                    (RETAINED_SEGMENT_COUNT - backlogCount) * segmentSizeBytes,
+                    maxRetainedCount - backlogCount);
         });
         Futures.handleResult(
                 environment,
                 deletion,
                 firstPosition -> {
-                    flushedSegmentId = checkpointSegmentId;
+                    flushedSegmentId = firstNeededId;
                     owner.onSegmentsDeleted(firstPosition);
                 },
                 failure -> {

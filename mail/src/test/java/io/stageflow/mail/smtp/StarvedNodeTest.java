@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.Source;
-import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.proto.Envelope;
@@ -14,48 +13,62 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-class AcceptPauseTest {
-    /** One of the two accept threads then has a connection left after a full batch of 64. */
-    private static final int CONNECTION_COUNT = 129;
-
+class StarvedNodeTest {
     @AutoClose
     private final SmtpFixture fixture = new SmtpFixture(SmtpFixture.SETTINGS, SmtpFixture.DIRECTORY);
 
-    private final CompletableFuture<Void> backlogFilled = new CompletableFuture<>();
-    private final Set<String> calledMethodNames = ConcurrentHashMap.newKeySet();
+    private final Semaphore pauseCount = new Semaphore(0);
+    private volatile boolean mustYieldCpu = true;
 
-    AcceptPauseTest() throws IOException {}
+    StarvedNodeTest() throws IOException {}
 
     @Test
-    void pauseAfterAFullBatchDependsOnWhetherCommitsNeedTheNode() throws IOException {
-        fixture.source.setLoad(SourceSession.MAX_LOAD);
-        try (SmtpServer server = createServer()) {
+    void refusesNewAndOpenConnectionsAndLowersItsWeight() throws IOException {
+        try (TestSmtpClient client = fixture.openSession()) {
+            fixture.source.setCpuStarved(true);
+
+            client.sendText("MAIL FROM:<a@example.org>\r\n").expectCodes(421);
+            fixture.connectFrom("127.0.0.2").expectCodes(421).close();
+            assertThat(fixture.server.getWeightPercent()).isOne();
+        }
+
+        fixture.source.setCpuStarved(false);
+        fixture.openSession().close();
+        assertThat(fixture.server.getWeightPercent()).isEqualTo(100);
+    }
+
+    @Test
+    void answersWaitingSendersOnceTheEventLoopHasCaughtUp() throws IOException {
+        fixture.source.setCpuStarved(true);
+        Metrics metrics = new Metrics();
+        try (SmtpServer server = createServer(metrics)) {
             server.start();
             List<TestSmtpClient> clients = new ArrayList<>();
-            while (clients.size() < CONNECTION_COUNT) {
+            while (clients.size() < 200) {
                 clients.add(new TestSmtpClient(server.getLocalAddress(), "127.0.0.2"));
             }
-            backlogFilled.complete(null);
+            pauseCount.acquireUninterruptibly(3);
+            assertThat(metrics.listMetrics())
+                    .filteredOn(metric -> metric.name().equals("front_end_refusals"))
+                    .singleElement()
+                    .matches(metric -> metric.supplier().getAsDouble() == 0);
+
+            mustYieldCpu = false;
             for (TestSmtpClient client : clients) {
                 client.expectCodes(421).close();
             }
         }
-
-        assertThat(calledMethodNames).contains("isNeededForMajority");
     }
 
-    /** Its accept threads block until {@link #backlogFilled} completes. */
-    private SmtpServer createServer() {
+    private SmtpServer createServer(Metrics metrics) {
         Source<Envelope> source = createProxy(Source.class, (_, method, arguments) -> {
-            if (Thread.currentThread().getName().startsWith("smtp-accept")) {
-                backlogFilled.join();
-                calledMethodNames.add(method.getName());
+            if (method.getName().equals("mustYieldCpu")) {
+                pauseCount.release();
+                return mustYieldCpu;
             }
             return method.invoke(fixture.source, arguments);
         });
@@ -70,7 +83,7 @@ class AcceptPauseTest {
                 SmtpFixture.DIRECTORY,
                 new MailEventLog(Path.of("target", "events")),
                 () -> null,
-                new Metrics());
+                metrics);
     }
 
     @SuppressWarnings("unchecked") // The proxy implements the erasure of T.

@@ -1,0 +1,106 @@
+package io.stageflow.control.load;
+
+import static io.stageflow.control.ControlSettings.STARVATION_DELAY_NANOS;
+import static io.stageflow.control.ControlSettings.STARVATION_HOLD_NANOS;
+
+/**
+ * Decides whether a node is <em>starved</em>: its event loop is late, and it can get far less CPU than its partners. An
+ * overload, a slow disk or one pause therefore starves nobody. Thread-safe, because the event loop of a node that has
+ * just lost its CPU may take seconds to reach its next timer.
+ *
+ * <p>A starved node sheds work, which removes the delay. Starvation therefore ends only when the CPU is back, or when
+ * the remaining work has needed less than half of it for a hold time.
+ */
+public final class StarvationDetector {
+    private static final double ONSET_CORE_RATIO = 0.25;
+    private static final double END_CORE_RATIO = 0.5;
+    private static final double BUSY_UTILIZATION = 0.5;
+
+    /** Two heartbeat intervals. */
+    private static final long MAX_TICK_GAP_NANOS = 400_000_000;
+
+    /** The cause must hold at two evaluations that are this far apart. */
+    private static final long ONSET_NANOS = 150_000_000;
+
+    /** A measurement that is skewed by a burst of CPU time does not end starvation. */
+    private static final long RECOVERY_NANOS = 1_000_000_000;
+
+    private volatile boolean isStarved;
+    private volatile boolean isBacklogged;
+    private double availableCores;
+    private double utilization;
+    private double expectedCores;
+    private long loopDelayNanos;
+    private long lastTickNanos;
+    private boolean hasCause;
+    private long causeStartNanos;
+    private long lastBusyNanos;
+    private long lastShortageNanos;
+
+    public boolean isStarved() {
+        return isStarved;
+    }
+
+    public boolean isBacklogged() {
+        return isBacklogged;
+    }
+
+    /** Sets whether the node's replicas are seconds behind with applying their entries. */
+    public void setBacklogged(boolean isBacklogged) {
+        this.isBacklogged = isBacklogged;
+    }
+
+    /** Returns the last measurement, or 0 if there is none. */
+    public synchronized double getAvailableCores() {
+        return availableCores;
+    }
+
+    /** Records the CPU that the node could get, and the share of it that all its threads used. */
+    public synchronized void recordCpu(double availableCores, double utilization) {
+        this.availableCores = availableCores;
+        this.utilization = utilization;
+    }
+
+    /**
+     * Called by the event loop once per heartbeat interval. {@code expectedCores} is what a typical partner can get,
+     * scaled to this node's weight, or 0 if that is unknown.
+     */
+    public synchronized void recordTick(long nowNanos, long loopDelayNanos, double expectedCores) {
+        this.loopDelayNanos = loopDelayNanos;
+        this.expectedCores = expectedCores;
+        lastTickNanos = nowNanos;
+        evaluate(nowNanos);
+    }
+
+    /** A quota that is too small needs no second measurement. */
+    public synchronized void recordQuota(long nowNanos, double quotaCores) {
+        if (isLoopLate(nowNanos) && quotaCores < ONSET_CORE_RATIO * expectedCores) {
+            hasCause = true;
+            causeStartNanos = nowNanos - ONSET_NANOS;
+            availableCores = quotaCores;
+            evaluate(nowNanos);
+        }
+    }
+
+    /** Whether a new measurement of the CPU could start starvation. */
+    public synchronized boolean isLoopLate(long nowNanos) {
+        return expectedCores > 0
+                && (loopDelayNanos > STARVATION_DELAY_NANOS || nowNanos - lastTickNanos > MAX_TICK_GAP_NANOS);
+    }
+
+    public synchronized void evaluate(long nowNanos) {
+        boolean isLate = isLoopLate(nowNanos);
+        if (availableCores > 0 && availableCores < END_CORE_RATIO * expectedCores) {
+            lastShortageNanos = nowNanos;
+        }
+        if (isLate || isBacklogged || utilization > BUSY_UTILIZATION) {
+            lastBusyNanos = nowNanos;
+        }
+        boolean hadCause = hasCause;
+        hasCause = isLate && availableCores > 0 && availableCores < ONSET_CORE_RATIO * expectedCores;
+        causeStartNanos = hadCause ? causeStartNanos : nowNanos;
+        isStarved = isStarved
+                ? nowNanos - lastShortageNanos < RECOVERY_NANOS && nowNanos - lastBusyNanos < STARVATION_HOLD_NANOS
+                : hasCause && nowNanos - causeStartNanos >= ONSET_NANOS;
+    }
+}
