@@ -306,13 +306,9 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 .toList();
     }
 
-    /**
-     * Announces that an operator is stopping this process, so that its end counts against no running item, and its
-     * successor can prove that its Raft logs are current. The process must then exit.
-     */
+    /** Announces that an operator is stopping this process, so that its end counts against no running item. */
     public CompletableFuture<Void> prepareStop() {
-        return CompletableFuture.allOf(
-                attempts.withdrawAttempts(), executor.withdrawTakeoverAttempts(), groups.prepareStop());
+        return CompletableFuture.allOf(attempts.withdrawAttempts(), executor.withdrawTakeoverAttempts());
     }
 
     public LostItemFinder getLostItemFinder() {

@@ -120,11 +120,6 @@ public final class MicroRaftGroups implements RaftGroups {
         context.environment.getEventLoop().scheduleRepeatedly(RaftContext.TICK_INTERVAL, this::onTick);
     }
 
-    /** A stop needs no preparation, because the remaining voters demote an absent one. */
-    public CompletableFuture<Void> prepareStop() {
-        return CompletableFuture.allOf();
-    }
-
     @Override
     public void setDemotionDelay(Duration demotionDelay) {
         context.partnerAbsences.setDemotionDelay(demotionDelay);
