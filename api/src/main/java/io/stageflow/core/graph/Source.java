@@ -21,6 +21,11 @@ public interface Source<I> {
     /** Returns the number of concurrent requests that saturates the node. */
     int getWindowSize();
 
+    /** Whether the node's CPU is so busy that a front end should collect its events into batches. Thread-safe. */
+    default boolean isCpuBusy() {
+        return false;
+    }
+
     /**
      * Whether the node has only the CPU for the work that no other node can do. It admits nothing, and a front end
      * should refuse its clients as cheaply as it can. Thread-safe.

@@ -142,6 +142,10 @@ public final class DurableSource {
         return isAdmissionControlEnabled && window.isOverloaded();
     }
 
+    boolean isCpuBusy() {
+        return context.environment().getLoadMonitor().getCycleNanos() > 0;
+    }
+
     boolean isCpuStarved() {
         return context.environment().getLoadMonitor().isStarved();
     }

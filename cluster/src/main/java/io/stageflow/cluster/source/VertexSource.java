@@ -24,6 +24,11 @@ public record VertexSource<I>(DurableSource shared, Graph.SourceVertex<I> vertex
     }
 
     @Override
+    public boolean isCpuBusy() {
+        return shared.isCpuBusy();
+    }
+
+    @Override
     public boolean isCpuStarved() {
         return shared.isCpuStarved();
     }

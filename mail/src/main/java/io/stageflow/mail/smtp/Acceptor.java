@@ -20,8 +20,9 @@ import org.slf4j.LoggerFactory;
  * The accept loop of one listening socket. It has an event loop to itself, so a refusal waits for no other work, and
  * the kernel's scheduler limits refusals to one thread's share of the CPU.
  *
- * <p>While it admits everything, epoll wakes it for each connection. From the first refusal it polls instead, so that
- * one wake-up serves many refusals. On a starved node it gets the CPU that the event loop leaves.
+ * <p>While it admits everything, epoll wakes it for each connection. From the first refusal, and while the node's CPU
+ * is busy, it polls instead, so that one wake-up serves many connections. On a starved node it gets the CPU that the
+ * event loop leaves.
  */
 final class Acceptor implements EpollIoHandle {
     /** Takes ownership of accepted sockets. */
@@ -171,7 +172,7 @@ final class Acceptor implements EpollIoHandle {
             return 0;
         }
         backlogAgeNanos = 0;
-        if (refusalNanos == 0) {
+        if (refusalNanos == 0 && (socketCount == 0 || !source.isCpuBusy())) {
             return 0;
         }
         return isStarved ? STARVED_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS;
