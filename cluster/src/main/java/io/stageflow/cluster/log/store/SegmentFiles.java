@@ -70,7 +70,9 @@ final class SegmentFiles {
     private final AtomicLong truncatedSegmentId = new AtomicLong();
 
     private final Runnable damageListener;
+    /** Direct once it has content, because a write would first copy a heap buffer. */
     private ByteBuffer buffer = ByteBuffer.allocate(0);
+
     private @Nullable DiskFile activeFile;
     private long activeSegmentId;
     private int activeOffset;
@@ -427,7 +429,8 @@ final class SegmentFiles {
 
     private ByteBuffer reserveBytes(int sizeBytes) {
         if (buffer.remaining() < sizeBytes) {
-            buffer = ByteBuffer.allocate(2 * buffer.position() + sizeBytes).put(buffer.flip());
+            buffer =
+                    ByteBuffer.allocateDirect(2 * buffer.position() + sizeBytes).put(buffer.flip());
         }
         return buffer;
     }
