@@ -16,7 +16,8 @@ input, so one of each pair gave a new owner the former owner's mail. Any valid f
 
 No state takes part, so the order of loading, a restore and a double loss cannot change the result. It has three costs. `attach` cannot apply
 to a line with an id. Two lines cannot share a mailbox by id, because a copied line is the likelier cause. And a generated id is not unique across
-clusters: one that is generated in a new cluster before a restore names the backup's mailbox of that address.
+clusters: one that is generated in a new cluster before a restore names the backup's mailbox of that address. A cluster therefore
+notes that it has generated ids, and its restore then refuses an id whose user differs from the backup's.
 
 ## Lines without an id
 

@@ -309,7 +309,7 @@ public final class FileUserStore implements UserStore {
         }
     }
 
-    private FileAccounts getAccounts() {
+    FileAccounts getAccounts() {
         return Objects.requireNonNull(accounts, "the store is not started");
     }
 

@@ -24,6 +24,7 @@ public record IdLookup(FileUserStore store, LocalDomains domains) {
             throw new IllegalArgumentException(
                     "not all nodes are upgraded yet, and the previous release rejects a user file with ids");
         }
+        store.getAccounts().registry().reportGeneratedIds();
         Result result = new Result(new ArrayList<>(), new ArrayList<>());
         for (int lineIndex = 0; lineIndex < request.lines().size(); lineIndex++) {
             String location = "line " + (request.firstLineNumber() + lineIndex) + ": ";

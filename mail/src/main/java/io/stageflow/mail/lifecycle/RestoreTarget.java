@@ -83,6 +83,7 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
     public DetachedMailboxes restoreRegisters(RegisterImages images) throws IOException {
         inventory.registry().postponeLdapScan();
         RegistryTransfer transfer = new RegistryTransfer(inventory.registry());
+        boolean hasGeneratedIds = inventory.registry().hasGeneratedIds();
         DetachedMailboxes.Builder detached = DetachedMailboxes.newBuilder();
         for (RegisterImage image : images.getRegistersList()) {
             if (!image.getNewAddress().isEmpty()) {
@@ -100,6 +101,9 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
             }
             if (!image.hasUserFingerprint()) {
                 continue;
+            }
+            if (hasGeneratedIds) {
+                requireSameIdOwner(image);
             }
             Optional<String> idOwner = RegistryTransfer.findAssignedMailbox(image)
                     .flatMap(mailbox -> directory.findIdOwner(mailbox).join());
@@ -121,6 +125,21 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
                     address -> detached.addRenames(image.toBuilder().setNewAddress(address)));
         }
         return detached.build();
+    }
+
+    /** An id that this cluster has generated names the mailbox of the address, whoever has that in the backup. */
+    private void requireSameIdOwner(RegisterImage image) {
+        String address = image.getName();
+        directory.findIdOwner(address).join().ifPresent(owner -> {
+            long fingerprint = directory.findUserFingerprint(owner).join().orElse(0);
+            if (!RegistryTransfer.findAssignedMailbox(image).equals(Optional.of(address))
+                    || fingerprint == 0
+                    || fingerprint != image.getUserFingerprint()) {
+                throw new IllegalArgumentException(
+                        "'directory add-ids' has run before the restore, and the id of %s may name another person's mailbox=%s of the backup. Use a user file without those ids, or list %2$s in --same-users."
+                                .formatted(owner, address));
+            }
+        });
     }
 
     /** Another form of the domain is a new address too, because each form has its own register. */

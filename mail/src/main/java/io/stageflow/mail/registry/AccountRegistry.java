@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class AccountRegistry {
     static final String NOTE_PREFIX = "Note:";
+    private static final String GENERATED_IDS_NOTE = "generated-ids";
     private static final int MAX_ASSIGNMENT_COUNT = 100;
     private static final int MAX_CONCURRENT_UPDATE_COUNT = 64;
     private static final int SUFFIX_LENGTH = 12;
@@ -108,6 +109,15 @@ public final class AccountRegistry {
 
     public boolean hasUsedLdap() {
         return readRoot().getLdapStartEpochMillis() != 0;
+    }
+
+    /** Records that ids were generated from this cluster's assignments, which those of a backup may contradict. */
+    public void reportGeneratedIds() {
+        updateNote(GENERATED_IDS_NOTE, _ -> ByteString.copyFromUtf8("true"));
+    }
+
+    public boolean hasGeneratedIds() {
+        return !updateNote(GENERATED_IDS_NOTE, value -> value).isEmpty();
     }
 
     public long countMessages(String mailbox) {

@@ -313,6 +313,18 @@ class SnapshotRestoreTest {
                 .contains("robert@a.test");
     }
 
+    @Test
+    void refusesAnIdThatTheNewClusterHasGeneratedForAnotherPerson() throws Exception {
+        original = replaceCluster(original, formatUser(ANN, "a"));
+        original.deliverMessage(original.resolveMailbox(ANN));
+        writeBackup(KeyShard.ALL);
+        rebuilt = replaceCluster(rebuilt, formatUser(ANN, "b").strip() + " id=" + AccountIds.formatId(ANN));
+        rebuilt.registry.reportGeneratedIds();
+
+        assertThatThrownBy(this::restoreBackup).hasMessageContaining("has run before the restore");
+        assertThat(rebuilt.countMessages(ANN)).isZero();
+    }
+
     private void prepareRenameToReusedAddress() throws Exception {
         original = replaceCluster(original, formatUser(ANN, "a") + formatUser("bob@a.test", "b"));
         original.deliverMessage(original.resolveMailbox(ANN));

@@ -17,6 +17,9 @@ public final class SettingsSyntax {
             "[%s]*+(?<key>[^%<s=:]*+)[%<s]*+[=:]?[%<s]*+(?<value>.*?)[%<s]*".formatted(BLANKS), Pattern.DOTALL);
     private static final Pattern LIST_CONTINUATION = Pattern.compile(",[ \\t]*\\\\$");
 
+    /** In the values of other keys, a no-break space can only be a separator. */
+    private static final Pattern FREE_TEXT_KEY = Pattern.compile("(filter|_dn|file|directory)$");
+
     private SettingsSyntax() {}
 
     /** Returns the line that sets {@code key}, with its line break. */
@@ -42,7 +45,9 @@ public final class SettingsSyntax {
             while (LIST_CONTINUATION.matcher(value).find() && lines.hasNext() && !Settings.isSecret(key)) {
                 value = value.substring(0, value.length() - 1) + lines.next().strip();
             }
-            entryConsumer.accept(key, value);
+            boolean isFreeText =
+                    Settings.isSecret(key) || FREE_TEXT_KEY.matcher(key).find();
+            entryConsumer.accept(key, isFreeText ? value : value.replace('\u00A0', ' '));
         }
     }
 
@@ -53,12 +58,9 @@ public final class SettingsSyntax {
                     "write each backslash twice; a single one only continues a list, after a comma at the end of a line");
         }
         String value = text.replace("\\\\", "\\");
-        if (!isSecret
-                && Pattern.compile("[^,\u00A0 ] *\u00A0[\u00A0 ]*[^,\u00A0 ]|\uFEFF")
-                        .matcher(value)
-                        .find()) {
+        if (!isSecret && (value.contains("\u00A0") || value.contains("\uFEFF"))) {
             throw new IllegalArgumentException("the value has a no-break space or a byte order mark; type it again");
         }
-        return isSecret ? value : value.replace('\u00A0', ' ');
+        return value;
     }
 }
