@@ -1,5 +1,7 @@
 # Mail belongs to an account
 
+[Ids](account-ids.md) have since replaced the inference of accounts from a user file.
+
 ## Problem
 
 A mailbox's key was its address. A trial that removed a user and added the address with another password showed the

@@ -57,6 +57,26 @@ nodes had in memory, and a restart forgot them; they are now in `users.index.ver
 Holding every file that lacks its former last entry would also stop the deliberate removal of the newest user. That rule therefore applies only
 to a file with the same inode. Requiring a final line break would refuse ordinary files, so only its disappearance, or a shortened last entry, counts.
 
+## Cost
+
+Three nodes on three shared CPUs with 512 MiB heaps, a file of a million users with SHA-512 hashes, and one run each. Times are from the
+rename until the last node's log line, and include up to 2 s of polling.
+
+| Step | b4d3e84c | Now |
+|---|---|---|
+| First start, until recorded | 12.0 s | 20.2 s |
+| One change, removal and addition: loaded, recorded | 8.2 s, 11.2 s | 12.7 s, 15.5 s |
+| Removal of 50,000 users: loaded, recorded | 10.6 s, 35.5 s | 14.9 s, 40.5 s |
+| Half of the file missing: held | | 9.5 s |
+| `add-ids` for 950,001 users | | 15.8 s |
+| That file: loaded, recorded | | 14.3 s, 20.4 s |
+| One addition to it: loaded, recorded | | 13.5 s, 14.9 s |
+
+A reload is slower by half, probably because it now looks up each user in the previous index; it was not profiled. A cluster's first start also writes
+the first hashes, and lines without an id wait for that.
+
+The change removes the inference, but hardly any lines in total: the holds, the status and `add-ids` take its place.
+
 ## Backslashes in the configuration
 
 Reading each backslash literally would have silently changed the files that double them, as the properties syntax required. So a doubled one

@@ -1,5 +1,7 @@
 # A replaced user gets the former user's mail (KB5, TH3)
 
+[Ids](account-ids.md) have since replaced the inference of accounts from a user file.
+
 Known from the design of [accounts](account-identity.md). A line of the user file has no id, so the server infers accounts from
 the sequence of files.
 

@@ -1,5 +1,7 @@
 # A late node replayed edits of the user file (CO1, CO2, CO3, CO8)
 
+[Ids](account-ids.md) have since replaced the inference of accounts from a user file.
+
 Found by an independent tester, connectors, on three node processes.
 
 | Id | How it showed |
