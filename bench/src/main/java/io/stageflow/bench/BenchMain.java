@@ -112,7 +112,7 @@ public final class BenchMain implements Callable<Integer> {
         for (Scenario scenario : scenarios) {
             checkScenario(scenario);
         }
-        if (scenarios.contains(Scenario.ZONE_OUTAGE)) {
+        if (scenarios.contains(Scenario.ZONE_OUTAGE) || scenarios.contains(Scenario.PROVIDER_DAY)) {
             clusterOptions.setDefaultZoneCount(3);
         }
         MessageMix mix = createMix();

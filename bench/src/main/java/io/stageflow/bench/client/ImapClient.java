@@ -3,9 +3,11 @@ package io.stageflow.bench.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.EventLoopGroup;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -107,6 +109,34 @@ public final class ImapClient implements Closeable {
         runCommands(
                 List.of("EXAMINE " + folder, "UID FETCH 1:* (UID BODY.PEEK[" + section + "])"),
                 (response, message) -> consumer.accept(Long.valueOf(findGroup(UID, response)), message));
+    }
+
+    /** Returns a message of the open folder, or no bytes if it does not exist. */
+    public byte[] fetchMessage(long uid) throws IOException {
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        runCommands(List.of("UID FETCH " + uid + " BODY.PEEK[]"), (_, message) -> content.writeBytes(message));
+        return content.toByteArray();
+    }
+
+    /** Only {@link #awaitNewMessage} and {@link #close} may follow. */
+    public void startIdle() throws IOException {
+        socket.write("t0 IDLE\r\n");
+        String response = socket.readLine();
+        if (!response.startsWith("+")) {
+            throw new IOException("IDLE failed: " + response);
+        }
+    }
+
+    public void awaitNewMessage() throws IOException {
+        while (true) {
+            try {
+                if (EXISTS.matcher(socket.readLine()).matches()) {
+                    return;
+                }
+            } catch (SocketTimeoutException _) {
+                // A session in IDLE may be silent for longer than a command may.
+            }
+        }
     }
 
     /** Returns the matching UIDs of the open folder. */

@@ -26,6 +26,14 @@ public record ClusterFile(String domain, int mailboxCount, String imapPassword, 
         return "user" + mailbox + "@" + domain;
     }
 
+    public ClusterFile withoutNodes(List<Integer> nodeIds) {
+        return new ClusterFile(
+                domain,
+                mailboxCount,
+                imapPassword,
+                nodes.stream().filter(node -> !nodeIds.contains(node.id())).toList());
+    }
+
     /** Maps any number to a node, for choosing one without knowing its health. */
     public Node selectNode(long number) {
         return nodes.get(Math.floorMod(number, nodes.size()));

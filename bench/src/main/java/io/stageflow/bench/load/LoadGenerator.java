@@ -106,6 +106,12 @@ public final class LoadGenerator implements AutoCloseable {
         readers.setMessageRate(traffic.rateShare() * messagesPerSecond);
     }
 
+    /** Starts the sessions of {@code workload} that belong to {@code messagesPerSecond}. */
+    public void setReaders(ReaderWorkload workload, double messagesPerSecond) {
+        readers.setWorkload(workload);
+        readers.setMessageRate(traffic.rateShare() * messagesPerSecond);
+    }
+
     /** Starts measuring delivery latency, which costs the nodes some CPU. */
     public void enableDeliverySampling(int maxSamplesPerSecond) {
         samplesPerSecond = traffic.rateShare() * maxSamplesPerSecond;
@@ -121,13 +127,7 @@ public final class LoadGenerator implements AutoCloseable {
         reachableTargets = targets.stream()
                 .filter(target -> !nodeIds.contains(target.nodeId()))
                 .toList();
-        reachableCluster = new ClusterFile(
-                cluster.domain(),
-                cluster.mailboxCount(),
-                cluster.imapPassword(),
-                cluster.nodes().stream()
-                        .filter(node -> !nodeIds.contains(node.id()))
-                        .toList());
+        reachableCluster = cluster.withoutNodes(nodeIds);
     }
 
     Target selectTarget(SplittableRandom random) {

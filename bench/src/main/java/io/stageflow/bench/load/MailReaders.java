@@ -4,42 +4,29 @@ import io.stageflow.bench.client.ImapClient;
 import io.stageflow.bench.cluster.ClusterFile;
 import io.stageflow.bench.load.LoadStatistics.Counter;
 import io.stageflow.bench.load.LoadStatistics.Latency;
-import io.stageflow.bench.mix.TextGenerator;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
-/** Open-loop IMAP sessions of people who have recently received legitimate mail. Thread-safe. */
+/** Open-loop IMAP sessions of a {@link ReaderWorkload}. Thread-safe. */
 final class MailReaders implements AutoCloseable {
-    private static final int MESSAGES_PER_SESSION = 20;
-    private static final int SESSIONS_PER_SEARCH = 10;
-    /** A client shows one page of its message list. */
-    private static final int MAX_ENVELOPE_COUNT = 25;
-
-    private static final int RECENT_MAILBOX_COUNT = 16_384;
     private static final int MAX_SESSION_COUNT = 2_000;
     private static final Duration TICK_INTERVAL = Duration.ofMillis(10);
     /** A failed session counts as a command that timed out, so that refusing readers cannot improve the latency. */
     private static final Duration FAILED_SESSION_LATENCY = Duration.ofSeconds(30);
 
     private final LoadGenerator generator;
-    private final AtomicIntegerArray recentMailboxes = new AtomicIntegerArray(RECENT_MAILBOX_COUNT);
-    private final AtomicLong deliveryCount = new AtomicLong();
-    private final Map<Integer, Integer> seenCountsByMailbox = new ConcurrentHashMap<>();
     private final Semaphore sessionPermits = new Semaphore(MAX_SESSION_COUNT);
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Thread scheduler;
-    private volatile double sessionsPerSecond;
+    private volatile ReaderWorkload workload = new RecentMailWorkload();
+    private volatile double messagesPerSecond;
 
     MailReaders(LoadGenerator generator, SplittableRandom random) {
         this.generator = generator;
@@ -47,11 +34,16 @@ final class MailReaders implements AutoCloseable {
     }
 
     void setMessageRate(double messagesPerSecond) {
-        sessionsPerSecond = messagesPerSecond / MESSAGES_PER_SESSION;
+        this.messagesPerSecond = messagesPerSecond;
+    }
+
+    /** Call it before the rate is set. */
+    void setWorkload(ReaderWorkload workload) {
+        this.workload = workload;
     }
 
     void recordDelivery(int mailbox) {
-        recentMailboxes.set((int) (deliveryCount.getAndIncrement() % RECENT_MAILBOX_COUNT), mailbox);
+        workload.recordDelivery(mailbox);
     }
 
     @Override
@@ -67,11 +59,11 @@ final class MailReaders implements AutoCloseable {
         for (long previousNanos = System.nanoTime(); !Thread.currentThread().isInterrupted(); ) {
             LockSupport.parkNanos(TICK_INTERVAL.toNanos());
             long nowNanos = System.nanoTime();
-            int mailboxCount = (int) Math.min(RECENT_MAILBOX_COUNT, deliveryCount.get());
-            dueCount += mailboxCount == 0 ? 0 : sessionsPerSecond * (double) (nowNanos - previousNanos) / 1e9;
+            dueCount +=
+                    messagesPerSecond * workload.getSessionsPerMessage() * (double) (nowNanos - previousNanos) / 1e9;
             previousNanos = nowNanos;
             for (; dueCount > 0; dueCount -= random.nextExponential()) {
-                startSession(recentMailboxes.get(random.nextInt(mailboxCount)), random.split());
+                startSession(workload.drawMailbox(random), random.split());
             }
         }
     }
@@ -117,19 +109,7 @@ final class MailReaders implements AutoCloseable {
 
     private void readMailbox(ImapClient client, int mailbox, SplittableRandom random) throws IOException {
         client.logIn(generator.cluster.formatAddress(mailbox), generator.cluster.imapPassword());
-        int messageCount = client.selectFolder("INBOX");
-        int seenCount = Objects.requireNonNullElse(seenCountsByMailbox.put(mailbox, messageCount), 0);
-        if (messageCount > seenCount) {
-            client.runCommand("FETCH " + (Math.max(seenCount, messageCount - MAX_ENVELOPE_COUNT) + 1) + ":"
-                    + messageCount + " (UID FLAGS ENVELOPE)");
-        }
-        if (messageCount > 0) {
-            client.runCommand("FETCH " + messageCount + " BODY.PEEK[]");
-            client.runCommand("STORE " + messageCount + " +FLAGS (\\Seen)");
-        }
-        if (random.nextInt(SESSIONS_PER_SEARCH) == 0) {
-            client.runCommand("UID SEARCH TEXT " + TextGenerator.drawSearchWord(random));
-        }
+        workload.readMailbox(client, mailbox, random);
         client.runCommand("LOGOUT");
     }
 }

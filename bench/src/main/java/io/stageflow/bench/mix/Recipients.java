@@ -31,6 +31,13 @@ public record Recipients(int mailboxCount, long seed) implements RecipientSource
         return Math.floorMod(mailbox - getFirstMailbox(), mailboxCount) > mailboxCount / 8;
     }
 
+    /** Returns the first of {@code count} consecutive mailboxes that are rarely used, or -1 if there are too few. */
+    public int findRarelyUsedRange(int count) {
+        // The last ranks, or earlier ones if those wrap around.
+        int first = getMailbox(mailboxCount - count);
+        return count > mailboxCount / 4 ? -1 : Math.min(first, mailboxCount - count);
+    }
+
     /** Rank 0 is the busiest mailbox. */
     public int getMailbox(int rank) {
         return Math.floorMod(rank + getFirstMailbox(), mailboxCount);

@@ -183,11 +183,20 @@ public final class BenchRun implements AutoCloseable {
     }
 
     LoadGenerator createGenerator(Traffic generatorTraffic, long messageCount) {
+        return createGenerator(generatorTraffic, history, messageCount);
+    }
+
+    /** The mail of this generator is not read back, so readers may move and expunge it. */
+    LoadGenerator createUncheckedGenerator(Traffic generatorTraffic) {
+        return createGenerator(generatorTraffic, new History(random.nextLong(), Integer.MAX_VALUE), Long.MAX_VALUE);
+    }
+
+    private LoadGenerator createGenerator(Traffic generatorTraffic, History generatorHistory, long messageCount) {
         // Nodes that share the CPUs freely, as in the demo, yield no figure per core.
         ClientLoops loops =
                 localCluster != null && Double.isNaN(getAllottedCores()) ? ClientLoops.BLOCKING : ClientLoops.POLLING;
         generators.add(new LoadGenerator(
-                monitor.cluster(), generatorTraffic, history, loops, random.nextLong(), messageCount));
+                monitor.cluster(), generatorTraffic, generatorHistory, loops, random.nextLong(), messageCount));
         return generators.getLast();
     }
 

@@ -78,6 +78,12 @@ public final class LoadOptions {
                     "In `stragglers`: add a phase for a fault that you apply to the slow nodes, such as a slow disk.")
     List<String> externalFaults = new ArrayList<>();
 
+    @Option(
+            names = "--reader-mailboxes",
+            paramLabel = "N",
+            description = "In `provider-day`: the mailboxes to fill and read.")
+    int readerMailboxCount = 500;
+
     @Option(names = "--cold", description = "In `carabao-day`: apply the load to nodes that have just started.")
     boolean startsCold;
 

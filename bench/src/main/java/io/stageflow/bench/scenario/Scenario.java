@@ -22,6 +22,7 @@ public enum Scenario {
     BAD_DAY(600, 100),
     CARABAO_DAY(180, 100),
     ZONE_OUTAGE(60, 100),
+    PROVIDER_DAY(60, 100),
     ABLATION(15, 100),
     FAILOVER(10, 100),
     REPAIR(20, 100),
@@ -50,6 +51,7 @@ public enum Scenario {
                         BAD_DAY,
                         CARABAO_DAY,
                         ZONE_OUTAGE,
+                        PROVIDER_DAY,
                         ABLATION,
                         FAILOVER,
                         REPAIR,
@@ -72,6 +74,7 @@ public enum Scenario {
                         BAD_DAY,
                         CARABAO_DAY,
                         ZONE_OUTAGE,
+                        PROVIDER_DAY,
                         FAILOVER,
                         FAULTS)
                 .contains(this);
@@ -99,6 +102,7 @@ public enum Scenario {
             case BAD_DAY -> SlowNodeScenarios.runBadDay(run, duration);
             case CARABAO_DAY -> CarabaoDayScenario.runScenario(run, duration);
             case ZONE_OUTAGE -> ZoneOutageScenario.runScenario(run, duration);
+            case PROVIDER_DAY -> ProviderDayScenario.runScenario(run, duration);
             case ABLATION -> AblationScenario.runScenario(run, duration);
             case FAILOVER -> DeliveryScenarios.runFailover(run, duration);
             case REPAIR -> DeliveryScenarios.runRepair(run, duration);
