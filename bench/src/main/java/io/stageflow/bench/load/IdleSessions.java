@@ -64,20 +64,20 @@ public final class IdleSessions implements RecipientSource, AutoCloseable {
     }
 
     /**
-     * Returns the latencies of the messages since the previous call. One that was not reported counts with its age,
+     * Returns the latencies of the messages since the previous call, while none is being sent. One that was not reported counts with its age,
      * unless its mailbox has mail in Junk.
      */
     public LoadStatistics.Percentiles takeLatencies() throws IOException {
         Histogram micros = new Histogram(2);
         long nowNanos = System.nanoTime();
-        List<Integer> mailboxes = new ArrayList<>(acceptedNanosByMailbox.keySet());
-        for (int mailbox : mailboxes) {
-            long acceptedNanos = acceptedNanosByMailbox.remove(mailbox);
+        for (Map.Entry<Integer, Long> accepted : acceptedNanosByMailbox.entrySet()) {
+            int mailbox = accepted.getKey();
             if (notifiedNanosByMailbox.containsKey(mailbox) || !hasJunk(mailbox)) {
                 long notifiedNanos = notifiedNanosByMailbox.getOrDefault(mailbox, nowNanos);
-                micros.recordValue(Math.max(0, notifiedNanos - acceptedNanos) / 1_000);
+                micros.recordValue(Math.max(0, notifiedNanos - accepted.getValue()) / 1_000);
             }
         }
+        acceptedNanosByMailbox.clear();
         return LoadStatistics.Percentiles.summarize(micros);
     }
 
