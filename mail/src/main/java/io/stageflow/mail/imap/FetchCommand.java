@@ -36,6 +36,8 @@ final class FetchCommand {
     private static final int WINDOW_BYTES = MessageContent.MAX_BUFFER_BYTES;
     /** The estimated heap size of a {@code StoredMessage}. */
     private static final int RECORD_BYTES = 256;
+    /** A resynchronization reads only records, and waits for each batch in turn. These fit an account's base share. */
+    private static final int RECORD_BATCH_SIZE = 1024;
     /** A field is copied this often on its way to the socket, including the original. */
     private static final int FIELD_COPY_COUNT = 4;
 
@@ -83,10 +85,7 @@ final class FetchCommand {
         }
         selectContent();
         long writtenCount = 0;
-        // A slow download holds its batch for minutes, so the batch must not need command memory.
-        int batchSize = sections.isEmpty() || readsExcerpts
-                ? FolderUids.BATCH_SIZE
-                : SessionMemory.UNRESERVED_BYTES / RECORD_BYTES;
+        int batchSize = selectBatchSize();
         var batches = folder.view.iterateUidBatches(numbers, batchSize);
         // UID FETCH includes every message that was delivered before it (I8). Its first read shows whether the view
         // does.
@@ -113,6 +112,16 @@ final class FetchCommand {
                     "[CORRUPTION] The content of " + lostCount + " of these messages is permanently lost");
         }
         return writtenCount < SequenceSets.countSequences(numbers) ? "EXPUNGEISSUED" : "";
+    }
+
+    private int selectBatchSize() {
+        if (!readsBodies && !connection.resources.isCommandMemoryScarce()) {
+            return RECORD_BATCH_SIZE;
+        }
+        // A slow download holds its batch for minutes, so the batch must not need command memory.
+        return sections.isEmpty() || readsExcerpts
+                ? FolderUids.BATCH_SIZE
+                : SessionMemory.UNRESERVED_BYTES / RECORD_BYTES;
     }
 
     private void selectContent() {

@@ -177,7 +177,7 @@ final class ImapSession implements Runnable {
             }
             return false;
         }
-        admission.load.recordCommand();
+        admission.load.recordOperation();
         return true;
     }
 

@@ -7,8 +7,11 @@ import java.util.function.LongSupplier;
 final class ReaderLoad {
     static final long TICK_NANOS = 50_000_000;
 
-    /** A command costs a node about as much CPU as a message. journal/login-storm.md. */
-    private static final double COMMANDS_PER_MESSAGE = 1;
+    /**
+     * An operation is a command, or a request to a mailbox. This many cost about as much CPU as a message.
+     * journal/login-storm.md.
+     */
+    private static final double OPERATIONS_PER_MESSAGE = 4;
 
     private static final double SMOOTHING_NANOS = 250e6;
 
@@ -17,12 +20,12 @@ final class ReaderLoad {
 
     private final LongSupplier nanoClock;
     private final LongAdder messageCount = new LongAdder();
-    private final LongAdder commandCount = new LongAdder();
+    private final LongAdder operationCount = new LongAdder();
     private final LongAdder handOffCount = new LongAdder();
     private final LongAdder handOffSumNanos = new LongAdder();
     private long lastTickNanos;
     private double messagesPerTick;
-    private double commandsPerTick;
+    private double operationsPerTick;
     private double handOffNanos;
 
     ReaderLoad(LongSupplier nanoClock) {
@@ -34,8 +37,8 @@ final class ReaderLoad {
         messageCount.increment();
     }
 
-    void recordCommand() {
-        commandCount.increment();
+    void recordOperation() {
+        operationCount.increment();
     }
 
     /** Records how long a session's thread has waited for the event loop, or its input for that thread. */
@@ -55,7 +58,7 @@ final class ReaderLoad {
             double weight = Math.min(1, (double) elapsedNanos / SMOOTHING_NANOS);
             double tickCount = (double) elapsedNanos / TICK_NANOS;
             messagesPerTick += weight * ((double) messageCount.sumThenReset() / tickCount - messagesPerTick);
-            commandsPerTick += weight * ((double) commandCount.sumThenReset() / tickCount - commandsPerTick);
+            operationsPerTick += weight * ((double) operationCount.sumThenReset() / tickCount - operationsPerTick);
             handOffNanos += weight
                     * ((double) handOffSumNanos.sumThenReset() / (double) Math.max(1, handOffCount.sumThenReset())
                             - handOffNanos);
@@ -64,6 +67,6 @@ final class ReaderLoad {
                 MAX_HEADROOM,
                 Math.max(
                         (double) targetDelayNanos / Math.max(1, handOffNanos),
-                        COMMANDS_PER_MESSAGE * messagesPerTick / Math.max(0.1, commandsPerTick)));
+                        OPERATIONS_PER_MESSAGE * messagesPerTick / Math.max(0.1, operationsPerTick)));
     }
 }

@@ -17,6 +17,7 @@ import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -253,15 +254,20 @@ final class SelectedFolder {
     }
 
     String formatFlags(FolderState folder, StoredMessage message) {
-        List<String> names = new ArrayList<>(Keywords.listKeywords(folder, message.getKeywordMask()));
-        if (recentUids.contains(message.getUid())) {
-            names.addFirst("\\Recent");
+        // A resynchronization calls this for every message of the folder, so it uses no stream.
+        StringJoiner names = new StringJoiner(" ", "(", ")");
+        for (SystemFlag flag : SystemFlag.values()) {
+            if (flag.isSetOn(message)) {
+                names.add(flag.imapName);
+            }
         }
-        return ImapSyntax.formatList(Stream.concat(
-                Stream.of(SystemFlag.values())
-                        .filter(flag -> flag.isSetOn(message))
-                        .map(flag -> flag.imapName),
-                names.stream()));
+        if (recentUids.contains(message.getUid())) {
+            names.add("\\Recent");
+        }
+        if (message.getKeywordMask() != 0) {
+            Keywords.listKeywords(folder, message.getKeywordMask()).forEach(names::add);
+        }
+        return names.toString();
     }
 
     private void reportFlagChanges(MailboxReply reply) throws IOException {

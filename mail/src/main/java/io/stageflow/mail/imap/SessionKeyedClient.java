@@ -24,6 +24,7 @@ record SessionKeyedClient(KeyedClient delegate, ImapConnection connection) imple
     }
 
     private CompletableFuture<byte[]> awaitReply(CompletableFuture<byte[]> reply) {
+        connection.resources.admission.load.recordOperation();
         connection.awaitMailbox(reply);
         return reply;
     }

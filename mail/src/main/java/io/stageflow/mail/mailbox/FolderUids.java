@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /** The limits of UIDs, and their sets in commands and replies. */
 public final class FolderUids {
-    /** The most messages that one command or query names. It is also the stored length of a SequenceBlock. */
+    /** The most messages that one command names. It is also the stored length of a SequenceBlock. */
     public static final int BATCH_SIZE = 256;
 
     /** The UIDs that a folder skips per replay, because operations that were lost unnoticed may have assigned them. */

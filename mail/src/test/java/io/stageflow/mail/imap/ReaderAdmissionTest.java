@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 /** One core as a queue in simulated time. A command and a message each take 1 ms, and a session has 5 commands. */
 class ReaderAdmissionTest {
     private static final int COMMANDS_PER_SESSION = 5;
+    private static final int OPERATIONS_PER_COMMAND = 4;
     private static final int MEASURED_SECONDS = 10;
 
     /** Admission of mail refuses at this delay. */
@@ -129,7 +130,9 @@ class ReaderAdmissionTest {
     }
 
     private void runCommand() {
-        admission.load.recordCommand();
+        for (int index = 0; index < OPERATIONS_PER_COMMAND; index++) {
+            admission.load.recordOperation();
+        }
         admission.load.recordHandOff((queuedMillis++ + foreignDelayMillis) * 1_000_000);
         commandCount++;
     }
