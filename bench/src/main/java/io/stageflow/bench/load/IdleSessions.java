@@ -4,8 +4,6 @@ import io.stageflow.bench.client.ImapClient;
 import io.stageflow.bench.cluster.ClusterFile;
 import io.stageflow.bench.mix.RecipientSource;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -64,8 +62,8 @@ public final class IdleSessions implements RecipientSource, AutoCloseable {
     }
 
     /**
-     * Returns the latencies of the messages since the previous call, while none is being sent. One that was not reported counts with its age,
-     * unless its mailbox has mail in Junk.
+     * Returns the latencies of the messages since the previous call, while none is being sent. One that was not
+     * reported counts with its age, unless its mailbox has mail in Junk.
      */
     public LoadStatistics.Percentiles takeLatencies() throws IOException {
         Histogram micros = new Histogram(2);
