@@ -21,6 +21,8 @@ is cached for a second or until the pool opens a connection.
 Cost: two providers that each have a change which the other lacks stop all mail until replication resumes. Plus-tagged mail waits during a failover of Active Directory.
 
 A first version returned to any earlier server that had never shown a `contextCSN`. An existing test, in which a new primary fills for the first time, caught that.
+The first `accept-servers` waived all known changes. On real processes, the outdated provider then returned and answered 550 for a user whom only the accepted one had.
+It now waives only what the accepted server lacks.
 
 ## Groups (RP2)
 

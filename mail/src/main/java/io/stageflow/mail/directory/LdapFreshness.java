@@ -80,10 +80,12 @@ final class LdapFreshness {
         updateRecord(builder -> builder.setTrustsReplicas(builder.getTrustsReplicas() && !usesFirstServer));
     }
 
-    /** Stops requiring the changes that are known now. Blocks. */
-    void acceptServers() {
+    /** Stops requiring the known changes that {@code serverChanges} lacks. Blocks. */
+    void acceptServer(ChangeNumbers serverChanges) {
         updateRecord(builder -> builder.clearAcceptedChangeNumbers()
-                .addAllAcceptedChangeNumbers(List.copyOf(builder.getNewestChangeNumbersList()))
+                .addAllAcceptedChangeNumbers(builder.getNewestChangeNumbersList().stream()
+                        .filter(value -> !serverChanges.containsChanges(ChangeNumbers.parseValues(List.of(value))))
+                        .toList())
                 .setTrustsReplicas(true));
     }
 

@@ -14,6 +14,7 @@ import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SingleServerSet;
 import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
+import io.stageflow.core.graph.UnavailableException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -221,10 +222,20 @@ final class LdapServers implements AutoCloseable {
                 && !readChangeNumbers(servers.get(preferredIndex).pool).isEmpty();
     }
 
-    /** Trusts the servers with the content that they have now. Blocks. */
+    /** Trusts the server that answers first, from the one in use, with the content that it has now. Blocks. */
     void acceptServers() {
-        freshness.acceptServers();
-        servers.forEach(server -> server.judgment = null);
+        for (int offset = 0; offset < servers.size(); offset++) {
+            Server server = servers.get((preferredIndex + offset) % servers.size());
+            try {
+                freshness.acceptServer(readChangeNumbers(server.pool));
+                servers.forEach(other -> other.judgment = null);
+                return;
+            } catch (LDAPException failure) {
+                LOGGER.debug("The read of url={} failed with resultCode={}", server.url, failure.getResultCode());
+            }
+        }
+        throw new UnavailableException("no LDAP server answers among urls="
+                + servers.stream().map(server -> server.url).toList());
     }
 
     /**

@@ -13,6 +13,7 @@ import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchScope;
+import io.stageflow.mail.TestProcess;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;
@@ -125,6 +126,25 @@ class LdapFailbackTest {
     }
 
     @Test
+    void stillRequiresTheChangesOfAnAcceptedServer() throws Exception {
+        try (InMemoryDirectoryServer first = startServer();
+                InMemoryDirectoryServer second = startServer();
+                LdapServers servers = createServers(first, second)) {
+            first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 3#0#001#0");
+            second.add(
+                    "dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1#0#001#0", "contextCSN: 2#0#002#0");
+            servers.probeServers(PROBE);
+            first.shutDown(true);
+            servers.acceptServers();
+            assertThat(readServerName(servers)).isEqualTo("second");
+
+            first.startListening();
+            servers.probeServers(PROBE);
+            assertThat(readServerName(servers)).isEqualTo("second");
+        }
+    }
+
+    @Test
     void usesNoStalledReplicaAfterTheFirstServerFails() throws Exception {
         try (InMemoryDirectoryServer first = startServer();
                 InMemoryDirectoryServer second = startServer();
@@ -174,11 +194,14 @@ class LdapFailbackTest {
                 sharedValue::updateAndGet);
     }
 
-    private static InMemoryDirectoryServer startServer() throws LDAPException {
+    private static InMemoryDirectoryServer startServer() throws LDAPException, IOException {
         InMemoryDirectoryServerConfig configuration = new InMemoryDirectoryServerConfig("o=test");
         configuration.setSchema(null);
-        configuration.setListenerConfigs(
-                InMemoryListenerConfig.createLDAPConfig("ldap", InetAddress.ofLiteral("127.0.0.1"), 0, null));
+        configuration.setListenerConfigs(InMemoryListenerConfig.createLDAPConfig(
+                "ldap",
+                InetAddress.ofLiteral("127.0.0.1"),
+                TestProcess.findFreeAddress().getPort(),
+                null));
         InMemoryDirectoryServer server = new InMemoryDirectoryServer(configuration);
         server.startListening();
         return server;
