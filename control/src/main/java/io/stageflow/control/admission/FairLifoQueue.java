@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class FairLifoQueue<T> {
-    /** A shorter wait is a burst. */
-    public static final Duration MAX_FIFO_WAIT = Duration.ofSeconds(1);
+    /** A shorter wait is a burst, and a longer one a standing queue. */
+    public static final Duration BURST_WAIT = Duration.ofSeconds(1);
 
     private static final class RequestClass<T> {
         final SequencedMap<T, Long> arrivalNanosByRequest = new LinkedHashMap<>();
@@ -24,11 +24,14 @@ public final class FairLifoQueue<T> {
     }
 
     private final int classCapacity;
+    private final long maxFifoWaitNanos;
 
     /** Has only classes with requests. The oldest wins a tie, because a class that empties loses its charges. */
     private final Map<String, RequestClass<T>> classesByName = new LinkedHashMap<>();
 
-    public FairLifoQueue(int classCapacity) {
+    /** A class is served newest first while its oldest request has waited longer than {@code maxFifoWait}. */
+    public FairLifoQueue(int classCapacity, Duration maxFifoWait) {
+        this.maxFifoWaitNanos = maxFifoWait.toNanos();
         this.classCapacity = classCapacity;
     }
 
@@ -54,7 +57,7 @@ public final class FairLifoQueue<T> {
         }
         Map.Entry<String, RequestClass<T>> selected = selectClass();
         SequencedMap<T, Long> requests = selected.getValue().arrivalNanosByRequest;
-        T request = (nowNanos - requests.firstEntry().getValue() > MAX_FIFO_WAIT.toNanos()
+        T request = (nowNanos - requests.firstEntry().getValue() > maxFifoWaitNanos
                         ? requests.lastEntry()
                         : requests.firstEntry())
                 .getKey();

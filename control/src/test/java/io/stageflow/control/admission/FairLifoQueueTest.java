@@ -7,9 +7,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FairLifoQueueTest {
-    private static final long STANDING_NANOS = FairLifoQueue.MAX_FIFO_WAIT.toNanos() + 1;
+    private static final long STANDING_NANOS = FairLifoQueue.BURST_WAIT.toNanos() + 1;
 
-    private final FairLifoQueue<Integer> queue = new FairLifoQueue<>(100);
+    private final FairLifoQueue<Integer> queue = new FairLifoQueue<>(100, FairLifoQueue.BURST_WAIT);
 
     @Test
     void servesABurstInOrderAndAStandingQueueNewestFirst() {

@@ -22,7 +22,7 @@ final class PasswordQueue {
 
     private record Check(String costClass, Callable<Boolean> call, CompletableFuture<Boolean> result) {}
 
-    private final FairLifoQueue<Check> checks = new FairLifoQueue<>(CLASS_CAPACITY);
+    private final FairLifoQueue<Check> checks = new FairLifoQueue<>(CLASS_CAPACITY, FairLifoQueue.BURST_WAIT);
     private final Executor threads;
     private final LongSupplier nanoClock;
     private int idleThreadCount;

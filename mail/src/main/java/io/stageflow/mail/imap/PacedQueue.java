@@ -1,6 +1,7 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.control.admission.FairLifoQueue;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -38,8 +39,9 @@ final class PacedQueue {
     private long refusalCount;
 
     /** {@code minPerSecond} applies at any headroom, because other work can cause a delay too. */
-    PacedQueue(int capacity, double minPerSecond, DoubleSupplier headroom, LongSupplier nanoClock) {
-        this.requests = new FairLifoQueue<>(Math.ceilDiv(capacity, 2));
+    PacedQueue(
+            int capacity, Duration maxFifoWait, double minPerSecond, DoubleSupplier headroom, LongSupplier nanoClock) {
+        this.requests = new FairLifoQueue<>(Math.ceilDiv(capacity, 2), maxFifoWait);
         this.minPerSecond = minPerSecond;
         this.headroom = headroom;
         this.nanoClock = nanoClock;

@@ -1,5 +1,6 @@
 package io.stageflow.mail.imap;
 
+import io.stageflow.control.admission.FairLifoQueue;
 import io.stageflow.core.metrics.Metrics;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -13,7 +14,7 @@ final class ReaderAdmission {
     static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     /** Admission of mail tolerates this delay, so the readers' queues do not make it refuse. */
-    private static final long SESSION_DELAY_NANOS = Long.getLong("readers.delay", 10) * 1_000_000;
+    private static final long SESSION_DELAY_NANOS = 10_000_000;
 
     private static final long COMMAND_DELAY_NANOS = 2 * SESSION_DELAY_NANOS;
 
@@ -30,12 +31,15 @@ final class ReaderAdmission {
         load = new ReaderLoad(nanoClock);
         sessions = new PacedQueue(
                 Math.ceilDiv(maxConnectionCount, 2),
+                FairLifoQueue.BURST_WAIT,
                 MIN_SESSIONS_PER_CORE_SECOND * coreCount,
                 () -> load.computeHeadroom(SESSION_DELAY_NANOS),
                 nanoClock);
-        // A connection has one command at a time, so the limit of connections bounds this queue.
+        // A connection has one command at a time, so the limit of connections bounds this queue, and a wait slows its
+        // client down. Newest first would instead fail the commands of a few sessions.
         commands = new PacedQueue(
                 Integer.MAX_VALUE,
+                TIMEOUT,
                 MIN_COMMANDS_PER_CORE_SECOND * coreCount,
                 () -> load.computeHeadroom(COMMAND_DELAY_NANOS),
                 nanoClock);

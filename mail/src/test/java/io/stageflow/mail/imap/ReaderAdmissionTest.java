@@ -68,6 +68,17 @@ class ReaderAdmissionTest {
     }
 
     @Test
+    void busySessionsAllSlowDownAndNoneFails() {
+        foreignDelayMillis = 500;
+        for (int index = 0; index < 1000; index++) {
+            repeatCommand("account" + index);
+        }
+        runLoad(0, 0, 0);
+        assertThat(admission.commands.getWaitingCount()).isGreaterThan(900);
+        assertThat(admission.commands.getRefusalCount()).isZero();
+    }
+
+    @Test
     void delayOfOtherWorkLeavesAMinimumRate() {
         foreignDelayMillis = 500;
         runLoad(0, 1000, 0);
@@ -115,12 +126,23 @@ class ReaderAdmissionTest {
         }
     }
 
+    private void repeatCommand(String owner) {
+        admitRequest(admission.commands, owner, () -> {
+            runCommand();
+            var _ = timers.eventLoop().schedule(() -> repeatCommand(owner), 1, TimeUnit.MILLISECONDS);
+        });
+    }
+
     private long countArrivals(int ratePerSecond) {
         return nowMillis * ratePerSecond / 1000 - (nowMillis - 1) * ratePerSecond / 1000;
     }
 
     private void admitRequest(PacedQueue queue, Runnable work) {
-        CompletableFuture<Boolean> result = queue.admitRequest("owner", timers.eventLoop());
+        admitRequest(queue, "owner", work);
+    }
+
+    private void admitRequest(PacedQueue queue, String owner, Runnable work) {
+        CompletableFuture<Boolean> result = queue.admitRequest(owner, timers.eventLoop());
         waiters.add(new Waiter(nowMillis + ReaderAdmission.TIMEOUT.toMillis(), result));
         var _ = result.thenAccept(isAdmitted -> {
             if (isAdmitted) {
