@@ -21,12 +21,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Compares the time without a leader while two members are up, with and without demotion, over random schedules of two
- * outages. {@code -Draft.seedCount=N -Draft.delaySeconds=1,10,30} prints the table of
+ * outages. {@code -Draft.seedCount=N -Draft.delaySeconds=1,10,30 -Draft.firstOutageSeconds=S} prints the table of
  * {@code journal/voter-demotion.md}.
  */
 class DemotionAvailabilityTest {
     private static final int GROUP_ID = 0;
     private static final double MAX_OUTAGE_SECONDS = 300;
+    private static final double MAX_FIRST_OUTAGE_SECONDS = Long.getLong("raft.firstOutageSeconds", 300);
     private static final double RECOVERY_SECONDS = 5;
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
@@ -101,7 +102,7 @@ class DemotionAvailabilityTest {
         SplittableRandom random = new SplittableRandom(seed);
         boolean isIndependent = arrival == Arrival.INDEPENDENT;
         double firstSeconds = isIndependent
-                ? random.nextDouble(firstKind.minSeconds, MAX_OUTAGE_SECONDS)
+                ? random.nextDouble(firstKind.minSeconds, MAX_FIRST_OUTAGE_SECONDS)
                 : drawSeconds(random, firstKind);
         Outage first = new Outage(random.nextInt(3), firstKind, 0, firstSeconds);
         Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
@@ -140,7 +141,11 @@ class DemotionAvailabilityTest {
             });
             cluster.simulation.schedule(toDuration(outage.endSeconds()), () -> {
                 availableIds.add(outage.nodeId());
+                // This also unblocks the link to the other node, which may still be isolated.
                 cluster.nodes.getNetwork().setNodeIsolated(outage.nodeId(), false);
+                schedule.outages().stream()
+                        .filter(other -> other.kind() == Kind.ISOLATION && !availableIds.contains(other.nodeId()))
+                        .forEach(other -> beginOutage(cluster, other));
                 SimulatedMachine<RaftCluster.Node> machine = cluster.nodes.getMachine(outage.nodeId());
                 machine.resume();
                 if (!machine.isRunning()) {
