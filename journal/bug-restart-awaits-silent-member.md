@@ -1,5 +1,7 @@
 # A restart while a partner is down makes mailboxes unavailable (KB19, partly fixed)
 
+[Demotion](voter-demotion.md) has since replaced the final reports below, and covers crashes. The message log's part stays open.
+
 **Found by** the fault check on real processes. Member A is down, B restarts and C keeps running. Their partitions waited for A.
 
 **Cause.** B cannot tell whether its disk was rolled back, and only A may know what B has promised (I11).

@@ -129,6 +129,20 @@ class VoterDemotionTest {
         verifyNoLoss();
     }
 
+    /** A rolling restart stops the next node as soon as the previous one is in service. */
+    @Test
+    void restartedMemberIsInServiceOnlyOnceItCanReplaceAVoter() {
+        getMachine(absentId).kill();
+        advanceSeconds(3);
+        getMachine(absentId).start();
+        cluster.simulation.runUntil(
+                () -> getStatus(absentId).phase() == ReplicaStatus.Phase.FOLLOWER, Duration.ofSeconds(3));
+        getMachine(leaderId).kill();
+        advanceSeconds(3);
+
+        assertThat(getStatus(absentId).phase()).isIn(ReplicaStatus.Phase.FOLLOWER, ReplicaStatus.Phase.LEADER);
+    }
+
     @Test
     void twoEmptyVotersAreALostMajority() {
         getMachine(absentId).kill();

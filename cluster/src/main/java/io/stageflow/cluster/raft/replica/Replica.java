@@ -232,7 +232,7 @@ final class Replica {
             awaitedNodeIds = listLatestVoterIds().stream()
                     .filter(id -> context.membership.isSuspected(id) && !context.isGone(id))
                     .toList();
-        } else if (!isCaughtUp() || receiver != null) {
+        } else if (!isCaughtUp() || receiver != null || isDemoted()) {
             phase = ReplicaStatus.Phase.CATCHING_UP;
         } else {
             phase = getLeadership() == null ? ReplicaStatus.Phase.FOLLOWER : ReplicaStatus.Phase.LEADER;
@@ -246,6 +246,12 @@ final class Replica {
                 awaitedNodeIds,
                 checksums.retainDivergentPeers(listPeerIds()),
                 incompatibility);
+    }
+
+    /** Until its promotion, this replica cannot replace either voter. */
+    private boolean isDemoted() {
+        List<Integer> voterIds = state.getApplied().getMembers().getVoterIdsList();
+        return voterIds.size() == 2 && !voterIds.contains(context.nodeId);
     }
 
     void onTick(boolean isLogFailing) {
