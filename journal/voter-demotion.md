@@ -34,7 +34,32 @@ store, and lets the other two resume alone, so the damaged log held no only copy
 
 ## The delay
 
-STUDY
+Demotion gains when the second outage is a restart that ends before the first outage. It loses when the first member returns without a restart while
+the second is still out: those two would have been a majority. A member whose process has ended needs both others at its start anyway, so its demotion
+costs nothing, and takes 0.6 s. A power loss costs nothing either, but from outside it looks like an isolation. The delay decides between those two.
+
+`DemotionAvailabilityTest` runs the Raft code on three simulated nodes, with two outages of different nodes. The second is a crash, a power loss, a pause
+or an isolation of up to 300 s, log-uniform. An *independent* one begins at any time of a first outage of up to 300 s, and a *correlated* one in its first 30 s.
+Cells are the mean seconds without a leader while two members are up, over the same 200 schedules. Parentheses count the schedules that became better and worse by over 3 s.
+
+| Second outage | First outage | No demotion | 1 s | **10 s** | 30 s |
+|---|---|---|---|---|---|
+| Independent | Crash | 46.4 | 32.6 | 32.6 (43; 0) | 32.6 |
+| | Power loss | 48.8 | 34.3 | 35.3 (45; 1) | 37.4 |
+| | Isolation | 14.5 | 32.4 | 30.6 (40; 62) | 28.0 |
+| Correlated | Crash | 30.6 | 19.8 | 19.8 (24; 0) | 19.8 |
+| | Power loss | 52.8 | 29.3 | 33.5 (41; 0) | 52.2 |
+| | Isolation | 10.2 | 19.9 | 13.9 (19; 32) | 10.1 |
+
+- With as many isolations as power losses, correlated faults cost 31.5 s without demotion, and 24.6, 23.7 and 31.1 s with the three delays. Hence 10 s, although 1 s is within the noise.
+- Independent faults hardly depend on the delay. At these durations, demotion after a delay pays only if over 54% of the silent outages end in a restart.
+- What remains in the column for 10 s is mostly a restart that waits for a voter which is really out.
+
+Two wrong guesses. The first comparison mixed all kinds of first outage and asserted a net gain; 500 independent schedules gave 35.0 s without demotion
+and 35.8 s with it, so the test now states the result per kind. Those runs also showed losses after a crash, which came from the harness: the return of one node
+opened its link to the other, isolated one.
+
+Each return of a member that was demoted after the delay doubles its delay for 10 minutes, up to 80 s. Such a member has shown that it returns without a restart.
 
 ## Real processes
 
