@@ -2,6 +2,7 @@ package io.stageflow.simulation.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.cluster.raft.ReplicaStatus;
 import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +48,23 @@ class StarvedFollowerTest {
         assertThat(getMetric(cluster, 1, "raft_log_memory_bytes")).isLessThan(MEMORY_BUDGET_BYTES / 20.0);
         restoreCpu(cluster);
         cluster.verifyReplicas();
+    }
+
+    @Test
+    void replicaThatAwaitsItsPartnersStillAppliesItsBacklog() {
+        RaftCluster cluster = starveFollowers(_ -> {});
+        cluster.nodes.listMachines().forEach(SimulatedMachine::cutPower);
+        cluster.stopLoad();
+        cluster.nodes.getMachine(1).setCpuSlowdown(1);
+        cluster.nodes.getMachine(1).start();
+        assertThat(getMetric(cluster, 1, "raft_backlog_entries")).isGreaterThan(1_000);
+
+        cluster.simulation.advanceTime(Duration.ofSeconds(20));
+
+        // Each replica may keep 64 KiB of it in memory.
+        assertThat(cluster.nodes.getNode(1).groups().listReplicaStatuses())
+                .allMatch(status -> status.phase() == ReplicaStatus.Phase.PROBING);
+        assertThat(getMetric(cluster, 1, "raft_backlog_entries")).isLessThan(600);
     }
 
     /** The clients check that no answer precedes an acknowledged operation. */

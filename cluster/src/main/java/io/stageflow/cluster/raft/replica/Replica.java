@@ -25,6 +25,7 @@ import io.stageflow.cluster.raft.recovery.StateReceiver;
 import io.stageflow.cluster.raft.wal.GroupLog;
 import io.stageflow.cluster.raft.wal.GroupState;
 import io.stageflow.cluster.raft.wal.WriteAheadLog;
+import io.stageflow.core.scheduler.Clock;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +42,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Replica {
     private static final int REPROBE_INTERVAL_TICKS = 20;
+    private static final long BACKLOG_NANOS_PER_TICK = 5_000_000;
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
 
     final GroupLog log;
@@ -268,6 +270,8 @@ final class Replica {
                 }
                 member.onTick(isLogFailing || !checksums.isStateTrusted());
                 log.onTick();
+            } else if (!isRestarting && !isLogFailing) {
+                reduceBacklog();
             }
             if (!isRestarting) {
                 context.highWaterMarks.raiseCommittedMark(groupId, log.getCommittedPosition());
@@ -284,6 +288,19 @@ final class Replica {
         }
         if (receiver != null) {
             receiver.onTick();
+        }
+    }
+
+    /** Keeps a replica that awaits other members, or that is suspended, from retaining the write-ahead log forever. */
+    private void reduceBacklog() {
+        if (incompatibility != null) {
+            log.discardExpiredBacklog();
+            return;
+        }
+        Clock clock = context.environment.getEventLoop();
+        long endNanos = clock.getNanoTime() + BACKLOG_NANOS_PER_TICK;
+        while (log.hasEvictedBacklog() && clock.getNanoTime() - endNanos < 0) {
+            state.applyEntry(log.loadEntry(state.getIndex() + 1));
         }
     }
 

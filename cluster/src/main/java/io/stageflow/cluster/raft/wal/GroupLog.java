@@ -144,7 +144,14 @@ public final class GroupLog {
         return hasEvictedBacklog() ? walPositions.getLong(getOffset(state.getIndex() + 1)) : Long.MAX_VALUE;
     }
 
-    private boolean hasEvictedBacklog() {
+    /** Forgets all unapplied entries if their segments may not stay any longer, as a rollback of the disk would. */
+    public void discardExpiredBacklog() {
+        if (hasEvictedBacklog() && !wal.canRetainBacklog()) {
+            resetTo(state.getPosition());
+        }
+    }
+
+    public boolean hasEvictedBacklog() {
         return state.getIndex() >= baseIndex && state.getIndex() + 1 < getFirstCachedIndex();
     }
 
@@ -267,7 +274,9 @@ public final class GroupLog {
             state.applyEntry(loadEntry(state.getIndex() + 1));
         }
         raiseCommitIndex(Math.min(record.getLaggingCommitIndex(), entry.getIndex()));
-        while (!cache.isEmpty() && getFirstCachedIndex() <= getCommitIndex()) {
+        // A short backlog stays cached, so that checkpoints repeat it and no old segment is needed.
+        boolean evictsBacklog = hasEvictedBacklog() || cacheSizeBytes > READ_AHEAD_BYTES;
+        while (!cache.isEmpty() && getFirstCachedIndex() <= (evictsBacklog ? getCommitIndex() : state.getIndex())) {
             evictEntry(getFirstCachedIndex());
         }
     }
