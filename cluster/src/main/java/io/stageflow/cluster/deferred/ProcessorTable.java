@@ -62,6 +62,7 @@ final class ProcessorTable {
         return Stream.concat(
                         memberIds.stream(),
                         partnerIds.stream().filter(nodeId -> includesPartners && !health.isAvoided(nodeId)))
+                .filter(nodeId -> isUrgent(urgency) || !context.mustDefer() || hasSpareCpu(nodeId))
                 .filter(nodeId -> hasCredit(nodeId, urgency))
                 .min(Comparator.comparingInt((Integer nodeId) -> getProcessor(nodeId).outstandingUrgentCount)
                         .thenComparing(health::getCondition)
@@ -100,6 +101,10 @@ final class ProcessorTable {
             storeNanos = Math.max(storeNanos, outcome.getLatencyNanos());
         }
         health.recordLatency(nodeId, Resource.RANGE, (double) (latencyNanos - storeNanos));
+    }
+
+    private boolean hasSpareCpu(int nodeId) {
+        return nodeId != context.environment().getNodeId() && !health.isFullyUsed(nodeId);
     }
 
     /** Ranges that wait for spare CPU do not take the credits of urgent ones. */

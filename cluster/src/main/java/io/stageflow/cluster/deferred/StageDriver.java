@@ -183,6 +183,9 @@ final class StageDriver implements DeferredClient {
                         || !entry.getValue().coverage.isCurrent(holderOrders.get(entry.getKey())));
         long nowNanos = context.getNanoTime();
         backlogAgeNanos = 0;
+        // The leader of a hot partition refuses requests before the others do. Its partners then process its ranges.
+        boolean mustDefer =
+                context.mustDefer() && !context.membership().getPeerHealth().havePartnersSpareCpu();
         for (int partitionId : partitionIds) {
             long lastSequence = context.outputs().getLastSequence(partitionId);
             if (lastSequence == 0 && map.partitioning().pendingIds().contains(partitionId)) {
@@ -202,7 +205,7 @@ final class StageDriver implements DeferredClient {
                             history,
                             processors,
                             this::assignRanges));
-            scheduler.updateBacklog(lastSequence, context.mustDefer());
+            scheduler.updateBacklog(lastSequence, mustDefer);
             backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getBacklogAgeNanos());
         }
         fillRatio = schedulers.values().stream()

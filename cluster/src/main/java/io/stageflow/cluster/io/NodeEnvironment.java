@@ -59,7 +59,7 @@ public interface NodeEnvironment {
      */
     default boolean mustYieldCpu() {
         return getLoadMonitor().isStarved()
-                && getLoadMonitor().starvation.isLoopLate(getEventLoop().getNanoTime());
+                && getLoadMonitor().starvation.isLoopBehind(getEventLoop().getNanoTime());
     }
 
     /** As {@link EventLoop#scheduleRepeatedly}, but a starved node runs {@code task} only every tenth time. */

@@ -88,6 +88,11 @@ public final class StarvationDetector {
                 && (loopDelayNanos > STARVATION_DELAY_NANOS || nowNanos - lastTickNanos > MAX_TICK_GAP_NANOS);
     }
 
+    /** Whether the event loop is later than a small CPU quota alone makes it. */
+    public synchronized boolean isLoopBehind(long nowNanos) {
+        return loopDelayNanos > MAX_TICK_GAP_NANOS / 2 || nowNanos - lastTickNanos > MAX_TICK_GAP_NANOS;
+    }
+
     public synchronized void evaluate(long nowNanos) {
         boolean isLate = isLoopLate(nowNanos);
         if (availableCores > 0 && availableCores < END_CORE_RATIO * expectedCores) {

@@ -217,6 +217,19 @@ public final class PeerHealth {
                 1);
     }
 
+    /** Whether the node refuses requests, or uses all its CPU without deferred work. */
+    public boolean isFullyUsed(int nodeId) {
+        return getReport(nodeId).cpuUtilization() >= 1;
+    }
+
+    /** Whether at least three in four of the partners that are not avoided have CPU for deferred work. */
+    public boolean havePartnersSpareCpu() {
+        List<Integer> partnerIds =
+                partnerReports.keySet().stream().filter(id -> !isAvoided(id)).toList();
+        return !partnerIds.isEmpty()
+                && 4 * partnerIds.stream().filter(this::isFullyUsed).count() <= partnerIds.size();
+    }
+
     /** Unlike {@link #isSlow}, ignores a single stall. */
     public boolean isLocalNodeSlow() {
         return slowFlag.isSet() || starvation.isStarved();

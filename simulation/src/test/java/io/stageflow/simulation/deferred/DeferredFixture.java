@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,7 @@ final class DeferredFixture {
     int fullDiskNodeId = -1;
     int laggingNodeId = -1;
     boolean isOverloaded;
+    int overloadedNodeId = -1;
 
     DeferredFixture(long seed) {
         this(seed, false);
@@ -123,6 +125,8 @@ final class DeferredFixture {
                 environment, rpc, new ClusterMap(map.epoch(), map.nodes(), map.copysets(), List.of(0), 0));
         membership.startHeartbeats();
         peerHealthByNodeId.put(environment.getNodeId(), membership.getPeerHealth());
+        BooleanSupplier isRefusing = () -> isOverloaded || environment.getNodeId() == overloadedNodeId;
+        membership.getPeerHealth().setOverloadSignal(isRefusing);
         Replica replica = new Replica(environment);
         DeferredRunner runner = new DeferredRunner(
                 environment,
@@ -133,7 +137,7 @@ final class DeferredFixture {
                 replica,
                 new RecordPush(environment, membership),
                 () -> environment.getNodeId() == fullDiskNodeId,
-                () -> isOverloaded,
+                isRefusing,
                 new AttemptJournal(environment),
                 List.of(new Graph.DeferredVertex("export", replica, "")));
         runner.start();

@@ -83,6 +83,20 @@ class DeferredRunnerTest {
                 .isGreaterThan(backlogCount);
     }
 
+    /** The leader of a hot partition is the first node to refuse requests. */
+    @Test
+    void partnersProcessTheOutputsOfALeaderThatIsOverloadedAlone() {
+        fixture.emitOutputs(500, 10);
+        fixture.overloadedNodeId = fixture.leaderId;
+        fixture.emitOutputs(500, 5);
+        long leaderCount = fixture.processedCounts[fixture.leaderId];
+
+        fixture.emitOutputs(500, 50);
+
+        assertThat(fixture.getLeaderMetric("deferred_backlog_age_seconds")).isLessThan(5);
+        assertThat(fixture.processedCounts[fixture.leaderId]).isEqualTo(leaderCount);
+    }
+
     @Test
     void givesASlowMemberASmallShare() {
         fixture.cluster.getMachine(1).setCpuSlowdown(10);
