@@ -11,10 +11,16 @@ final class MemberView {
     SequenceSet coverage = new SequenceSet();
     CoverageStatus status = CoverageStatus.getDefaultInstance();
     double outputsPerSecond;
-    /** Whether the last request for its coverage or to its store succeeded. */
+    /** Whether one of the last two requests for its coverage succeeded. Its results count only then. */
     boolean isReachable;
 
+    /** Whether a request has failed since its last status. It then gets no results, but has the earlier ones. */
+    boolean hasFailed;
+
+    /** Whether {@code isReachable} is known. */
     boolean wasPolled;
+
+    boolean hasLastPollFailed;
     boolean isPolling;
     long nextPollNanos;
 
@@ -26,6 +32,7 @@ final class MemberView {
     /** Ignores a status that a newer one has overtaken. The next poll corrects one from an earlier incarnation. */
     void recordStatus(CoverageStatus newStatus) {
         isReachable = true;
+        hasFailed = false;
         outputsPerSecond = newStatus.hasOutputsPerSecond() ? newStatus.getOutputsPerSecond() : outputsPerSecond;
         if (newStatus.getIncarnation() != status.getIncarnation() || newStatus.getVersion() >= status.getVersion()) {
             status = newStatus;
@@ -33,11 +40,22 @@ final class MemberView {
         }
     }
 
+    /**
+     * A busy member often misses one poll. Results that only it has would then be reported and processed as a backlog.
+     */
+    void recordPoll(boolean isSuccess, boolean isSuspected) {
+        boolean isGone = !isSuccess && (hasLastPollFailed || isSuspected);
+        isReachable &= !isGone;
+        wasPolled |= isSuccess || isGone;
+        hasFailed |= !isSuccess;
+        hasLastPollFailed = !isSuccess;
+    }
+
     void recordOutcome(HolderOutcome outcome) {
         if (outcome.hasStatus()) {
             recordStatus(outcome.getStatus());
         } else {
-            isReachable = false;
+            hasFailed = true;
         }
     }
 }

@@ -121,11 +121,12 @@ final class PartitionCoverage {
                         .call(member.nodeId, DeferredMethods.GET_COVERAGE, Packet.of(request), POLL_TIMEOUT)
                         .whenComplete((reply, _) -> {
                             member.isPolling = false;
-                            member.wasPolled = true;
+                            member.recordPoll(
+                                    reply != null, context.membership().isSuspected(member.nodeId));
                             member.nextPollNanos =
                                     context.getNanoTime() + (reply != null ? POLL_INTERVAL_NANOS : POLL_RETRY_NANOS);
                         }),
                 reply -> member.recordStatus(reply.message()),
-                _ -> member.isReachable = false);
+                _ -> {});
     }
 }

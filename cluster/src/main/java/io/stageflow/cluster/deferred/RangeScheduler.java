@@ -301,7 +301,7 @@ final class RangeScheduler {
         candidates.sort(Comparator.<MemberView>comparingDouble(member -> Math.max(getStoreNanos(member), slowNanos))
                 .thenComparing(member -> health.getCondition(member.nodeId)));
         int copyCount = liveCount - candidates.size();
-        candidates.removeIf(this::isAvoided);
+        candidates.removeIf(member -> member.hasFailed || isAvoided(member));
         return candidates.subList(0, Math.clamp(2L - copyCount, 0, candidates.size()));
     }
 

@@ -98,6 +98,25 @@ class DeferredRunnerTest {
     }
 
     @Test
+    void briefRefusalDoesNotTurnResultsWithOneCopyIntoABacklog() {
+        DeferredFixture run = new DeferredFixture(1, /* keepsResults= */ true, /* nodeCount= */ 7);
+        run.leaderId = run.memberIds.getFirst();
+        run.memberIds.subList(1, 3).forEach(id -> run.cluster.getNetwork().setNodeDelay(id, Duration.ofMillis(100)));
+        run.emitOutputs(500, 60);
+        assertThat(run.getLeaderMetric("deferred_under_replicated_items")).isGreaterThan(20_000);
+
+        // For a second, the only holder refuses the results of new ranges, and a poll of its coverage.
+        double maxAgeSeconds = 0;
+        for (int step = 0; step < 100; step++) {
+            run.fullDiskNodeId = step == 0 ? run.leaderId : -1;
+            run.lastSequence += step == 0 ? 2_000 : 50;
+            run.simulation.advanceTime(Duration.ofMillis(step == 0 ? 1_000 : 100));
+            maxAgeSeconds = Math.max(maxAgeSeconds, run.getLeaderMetric("deferred_backlog_age_seconds"));
+        }
+        assertThat(maxAgeSeconds).isLessThan(10);
+    }
+
+    @Test
     void givesASlowMemberASmallShare() {
         fixture.cluster.getMachine(1).setCpuSlowdown(10);
         fixture.emitOutputs(1800, 20);
