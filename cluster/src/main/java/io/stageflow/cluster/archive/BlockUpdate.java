@@ -39,16 +39,10 @@ final class BlockUpdate {
 
     /**
      * @param isComplete false if another update has more to do
-     * @param listedEndSequence the sequence after the last record that a node has in the block
      * @param hasLaterRecords whether a node has a record of a later block
      * @param problems the block's missing and damaged objects
      */
-    record Outcome(
-            boolean isComplete,
-            long listedEndSequence,
-            boolean hasLaterRecords,
-            int archivedCount,
-            List<String> problems) {}
+    record Outcome(boolean isComplete, boolean hasLaterRecords, int archivedCount, List<String> problems) {}
 
     private final ArchiveContext context;
     private final CopyLister lister;
@@ -125,10 +119,7 @@ final class BlockUpdate {
     }
 
     private Outcome createOutcome(CopyLister.Listing listing, boolean isComplete, List<String> problems) {
-        long listedEndSequence = listing.records().isEmpty()
-                ? block.getStartSequence()
-                : listing.records().getLast().messageId.sequence() + 1;
-        return new Outcome(isComplete, listedEndSequence, listing.hasLaterRecords(), archivedCount, problems);
+        return new Outcome(isComplete, listing.hasLaterRecords(), archivedCount, problems);
     }
 
     /** Applies the holders' releases to {@code index}, and returns the records that it lacks. */

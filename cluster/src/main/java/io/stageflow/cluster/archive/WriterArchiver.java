@@ -167,6 +167,7 @@ final class WriterArchiver {
             }
             failedBlocks.add(block);
             return updateBlock(lister, block, getArchivedEndSequence(row.value(), block))
+                    .thenCompose(outcome -> reopenIfExtended(block, outcome).thenApply(_ -> outcome))
                     .thenApply(outcome -> {
                         if (outcome.isComplete()) {
                             failedBlocks.remove(block);
@@ -174,6 +175,19 @@ final class WriterArchiver {
                         return remainingBlocks.isEmpty() || mayContinue.getAsBoolean();
                     });
         });
+    }
+
+    /** A record of a closed stream can appear late, from a takeover or from a holder that was down. */
+    private CompletableFuture<Void> reopenIfExtended(BlockId block, BlockUpdate.Outcome outcome) {
+        long epoch = block.streamId().epoch();
+        StreamProgress progress = row.value().getStreamsOrDefault(epoch, StreamProgress.getDefaultInstance());
+        return outcome.hasLaterRecords()
+                        && progress.getIsComplete()
+                        && progress.getArchivedEndSequence() == block.getEndSequence()
+                ? replaceRow(row.value().toBuilder()
+                        .putStreams(
+                                epoch, progress.toBuilder().setIsComplete(false).build()))
+                : CompletableFuture.completedFuture(null);
     }
 
     /** Updates a few of the damaged blocks, so that their alert ends soon after a repair. */
@@ -232,9 +246,8 @@ final class WriterArchiver {
                 return CompletableFuture.completedFuture(false);
             }
             boolean isStreamComplete = dueEndSequence == Long.MAX_VALUE && !outcome.hasLaterRecords();
-            long endSequence = Math.max(
-                    progress.getArchivedEndSequence(),
-                    isStreamComplete ? outcome.listedEndSequence() : Math.min(dueEndSequence, block.getEndSequence()));
+            long endSequence =
+                    Math.max(progress.getArchivedEndSequence(), Math.min(dueEndSequence, block.getEndSequence()));
             StreamProgress updated = StreamProgress.newBuilder()
                     .setArchivedEndSequence(endSequence)
                     .setIsComplete(isStreamComplete)

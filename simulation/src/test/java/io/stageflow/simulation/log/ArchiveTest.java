@@ -5,12 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.cluster.archive.Archive;
 import io.stageflow.cluster.archive.ArchiveSettings;
 import io.stageflow.cluster.archive.format.BlockId;
+import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.keyed.proto.CatalogRow;
 import io.stageflow.cluster.keyed.proto.CatalogUpdate;
+import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordContent;
+import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.RecordLostException;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.log.proto.AppendRequest;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.UnavailableException;
@@ -36,8 +44,8 @@ class ArchiveTest {
     private static final Duration ERASURE_PERIOD = Duration.ofSeconds(48);
     private static final int LARGE_BODY_SIZE_BYTES = 2 * Body.CHUNK_SIZE_BYTES + 7;
 
-    private final LogCluster cluster = new LogCluster(1, 3);
-    private final SimulatedBlobStore store = new SimulatedBlobStore(cluster.simulation, 1);
+    private LogCluster cluster = new LogCluster(1, 3);
+    private SimulatedBlobStore store = new SimulatedBlobStore(cluster.simulation, 1);
 
     @BeforeEach
     void enableArchive() {
@@ -260,6 +268,71 @@ class ArchiveTest {
         assertThat(findReadFailure(recent)).hasMessageContaining("catalog does not answer");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 17, 26, 44})
+    void readsAndErasesEveryRecordAfterBothHoldersOfOneAreLost(int startIndex) {
+        cluster = new LogCluster(1, 5);
+        store = new SimulatedBlobStore(cluster.simulation, 1);
+        enableArchive();
+        for (int nodeId = 0; nodeId < 5; nodeId++) {
+            cluster.sendRequests(nodeId, List.of("a"), 8, 1000);
+            cluster.sendRequests(nodeId, List.of("a"), 1, LARGE_BODY_SIZE_BYTES);
+        }
+        List<Element> elements = cluster.awaitElements("a", 45);
+        awaitArchived(elements);
+
+        // A hedged append can leave a copy on a third node, which readers would find.
+        List<Integer> holderIds = elements.stream()
+                .skip(startIndex)
+                .map(this::listHolderIds)
+                .filter(nodeIds -> nodeIds.size() == 2)
+                .findFirst()
+                .orElseThrow();
+        cluster.clientNodeId = IntStream.range(0, 5)
+                .filter(nodeId -> !holderIds.contains(nodeId))
+                .findFirst()
+                .orElseThrow();
+        holderIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).cutPower());
+        holderIds.forEach(cluster::declareLost);
+        cluster.awaitReady();
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        // The first read may consume a record that was pushed to the client's node with its delivery.
+        cluster.assertReadable(elements);
+        cluster.assertReadable(elements);
+        assertThat(cluster.machines.sumMetric("archive_reads")).isPositive();
+        cluster.releaseElements("a", cluster.awaitElements("a", 45));
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+        assertThat(store.decryptRecords()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, BlockId.SEQUENCE_COUNT + 5})
+    void archivesARecordThatAppearsAfterItsClosedStreamWasArchived(int sequence) {
+        StreamId streamId =
+                listMessageIds(sendRequests("a", 1, 1000)).getFirst().streamId();
+        restartMachine(cluster.machines.getMachine(0));
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+        RecordLocation location = new RecordLocation(0, 0, /* isCopy= */ true, new MessageId(streamId, sequence));
+        byte[] record = RecordCodec.encodeRecord(
+                location.messageId(),
+                new RecordContent(0, List.of("a"), null, List.of(), new byte[10]),
+                Compression.NONE);
+        AppendRequest request = AppendRequest.newBuilder()
+                .setBatch(BatchHeader.newBuilder()
+                        .setFirstLocation(location.toByteString())
+                        .addRecordSizes(record.length)
+                        .addPredecessorDistances(-1))
+                .build();
+
+        for (int nodeId : location.listNodeIds(cluster.initialMap)) {
+            cluster.runCall(node -> node.getRpc()
+                    .call(nodeId, LogMethods.APPEND, new Packet<>(request, List.of(record)), LogMethods.TIMEOUT));
+        }
+
+        cluster.waitUntil(() -> store.decryptRecords().containsKey(location.messageId()));
+    }
+
     @Test
     void refusesAnotherStore() {
         awaitArchived(sendRequests("a", 1, 1000));
@@ -330,6 +403,16 @@ class ArchiveTest {
         assertThat(verifyArchive(false))
                 .extracting(Archive.Verification::recordCount)
                 .containsExactly(BlockId.SEQUENCE_COUNT - 1, 101);
+    }
+
+    private List<Integer> listHolderIds(Element element) {
+        MessageId messageId = MessageId.fromReference(element.reference());
+        return cluster.initialMap.nodes().keySet().stream()
+                .filter(nodeId -> !cluster.simulation
+                        .awaitResult(
+                                cluster.startCall(nodeId, node -> node.getLog().findLocalCopies(messageId)))
+                        .isEmpty())
+                .toList();
     }
 
     private CatalogRow readCatalogRow(String key) {

@@ -19,19 +19,27 @@ record ArchiveTier(RecordArchive archive) {
                     || nodeFailure instanceof BodyReclaimedException) {
                 return CompletableFuture.failedFuture(failure);
             }
-            return archive.readRecord(messageId).thenApply(result -> switch (result) {
-                case ReadResult.Intact(byte[] record) -> record;
-                case ReadResult.Absence.MISSING, ReadResult.Absence.DISCARDED -> throw nodeFailure;
-                case ReadResult.Absence.RECLAIMED ->
-                    throw new BodyReclaimedException("messageId=" + messageId + " was erased from the archive");
-                // The object may be restored, so the loss is not permanent.
-                case ReadResult.Absence.UNREADABLE ->
-                    throw BodyUnreadableException.isUnreadableOrLost(nodeFailure)
-                            ? new BodyUnreadableException(
-                                    nodeFailure.getMessage() + ", and its archived copy is missing or damaged")
-                            : nodeFailure;
+            return archive.readRecord(messageId).thenApply(result -> {
+                if (result instanceof ReadResult.Intact(byte[] record)) {
+                    return record;
+                }
+                throw combineFailures(nodeFailure, (ReadResult.Absence) result);
             });
         });
+    }
+
+    private static UnavailableException combineFailures(UnavailableException nodeFailure, ReadResult.Absence absence) {
+        // A silent holder may have the record even if the archive has erased it, after a restore of old disks.
+        if (!BodyUnreadableException.isUnreadableOrLost(nodeFailure)) {
+            return nodeFailure;
+        }
+        return switch (absence) {
+            case MISSING, DISCARDED -> nodeFailure;
+            case RECLAIMED -> new BodyReclaimedException(nodeFailure.getMessage() + ", and the archive has erased it");
+            // The object may be restored, so the loss is not permanent.
+            case UNREADABLE ->
+                new BodyUnreadableException(nodeFailure.getMessage() + ", and its archived copy is missing or damaged");
+        };
     }
 
     /**
