@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -93,7 +94,7 @@ public final class DeliveryCredits {
     void endTick() {
         for (int partitionId : List.copyOf(queuesByPartitionId.keySet())) {
             if (!groups.isLocalLeader(partitionId)) {
-                queuesByPartitionId.remove(partitionId).close();
+                Objects.requireNonNull(queuesByPartitionId.remove(partitionId)).close();
             }
         }
         for (int groupId : groups.listLocalGroups()) {

@@ -256,11 +256,12 @@ public final class DeliveryForwarder {
             CompletableFuture<byte[]> result =
                     submitOperation(partitionId, batches, LEADER_TIMEOUT).copy();
             failAfterLeadership(partitionId, result);
-            awaitOutcomes(result, partitionId, batches, _ -> {
-                queue.endProposal(batches);
-                // After the outcomes, from which the controller computes the window.
-                environment.getEventLoop().execute(() -> proposeBatches(partitionId, queue));
-            });
+            // The outcomes, which follow the callback, end the wait of other batches.
+            awaitOutcomes(
+                    result,
+                    partitionId,
+                    batches,
+                    _ -> environment.getEventLoop().execute(() -> proposeBatches(partitionId, queue)));
         }
     }
 

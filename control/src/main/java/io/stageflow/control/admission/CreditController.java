@@ -55,9 +55,6 @@ public final class CreditController {
     /** A writer repeats a batch after a backoff and a round. */
     private static final long REPETITION_NANOS = 1_200_000_000;
 
-    private static final double WINDOW_SECONDS = 1;
-    private static final int MIN_WINDOW_COST = 32;
-
     /** Deliveries that reached the leader at {@code startNanos}. */
     public record Work(long startNanos, long cost) {}
 
@@ -111,7 +108,7 @@ public final class CreditController {
     public Work addWork(long nowNanos, long cost) {
         Work repeated = rejectedWork.poll();
         if (repeated != null) {
-            removeWork(repeated, nowNanos, false);
+            removeWork(repeated, nowNanos, 0);
         }
         Work work = new Work(repeated == null ? nowNanos : repeated.startNanos(), cost);
         queuedWork.add(work);
@@ -125,13 +122,14 @@ public final class CreditController {
         lastRejectionNanos = nowNanos;
     }
 
-    public void removeWork(Work work, long nowNanos, boolean isApplied) {
+    /** {@code newCost} is the part of the work that the partition has applied for the first time. */
+    public void removeWork(Work work, long nowNanos, long newCost) {
         queuedWork.remove(work);
         queuedCost -= work.cost();
-        if (isApplied && work.cost() > 0) {
+        if (newCost > 0) {
             long elapsedNanos = nowNanos - lastCompletionNanos;
             double decay = Math.exp((double) -elapsedNanos / MEASUREMENT_NANOS);
-            appliedCost = decay * appliedCost + (double) work.cost();
+            appliedCost = decay * appliedCost + (double) newCost;
             busyNanos = decay * busyNanos + (double) Math.min(elapsedNanos, nowNanos - work.startNanos());
             lastCompletionNanos = nowNanos;
             if ((double) (nowNanos - work.startNanos()) <= PROMPT_LOAD * TARGET_PARTITION_DELAY_NANOS) {
@@ -143,12 +141,12 @@ public final class CreditController {
         }
     }
 
-    /** Returns the deliveries that may be in the Raft log without being applied. */
-    public double getWindowCost(long nowNanos) {
-        boolean isCommitting = appliedCost > 0 && (double) (nowNanos - lastCompletionNanos) < MEASUREMENT_NANOS / 2;
-        return rate == UNLIMITED && isCommitting && nowNanos - lastDegradedNanos >= DEGRADED_MEMORY_NANOS
-                ? UNLIMITED
-                : Math.max(MIN_WINDOW_COST, WINDOW_SECONDS * getApplyRate());
+    /** Whether the partition has no limit, has not been degraded, and has committed recently. */
+    public boolean isKeepingUp(long nowNanos) {
+        return rate == UNLIMITED
+                && nowNanos - lastDegradedNanos >= DEGRADED_MEMORY_NANOS
+                && appliedCost > 0
+                && (double) (nowNanos - lastCompletionNanos) < MEASUREMENT_NANOS / 2;
     }
 
     /**
@@ -160,7 +158,7 @@ public final class CreditController {
         double elapsedNanos = Math.min((double) (nowNanos - lastUpdateNanos), FAST_DOUBLING_NANOS);
         lastUpdateNanos = nowNanos;
         while (!rejectedWork.isEmpty() && nowNanos - lastRejectionNanos > REPETITION_NANOS) {
-            removeWork(rejectedWork.remove(), nowNanos, false);
+            removeWork(rejectedWork.remove(), nowNanos, 0);
         }
         double load = (computeDelayNanos(nowNanos, isDegraded) - (double) networkNanos)
                 / updateTargetNanos(nowNanos, isDegraded);
