@@ -13,9 +13,11 @@ import io.stageflow.cluster.log.reclaim.ReleaseSender;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.StreamTable.KnownStream;
 import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.Placement;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.control.ControlSettings;
+import io.stageflow.control.peer.DiskBalance;
 import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.RequestNotStoredException;
@@ -40,6 +42,7 @@ public final class PairAppender {
     private final LogContext context;
     private final ReleaseSender releases;
     private List<Copyset> ownCopysets;
+    private DiskBalance diskBalance = new DiskBalance(1);
     private long hedgedCount;
 
     public PairAppender(LogContext context, ReleaseSender releases) {
@@ -47,6 +50,7 @@ public final class PairAppender {
         this.context = context;
         ownCopysets = context.getMap().listCopysets(context.getNodeId());
         context.membership().addMapListener(map -> ownCopysets = map.listCopysets(context.getNodeId()));
+        context.environment().scheduleMaintenance(Membership.HEARTBEAT_INTERVAL, this::updateDiskBalance);
         context.environment()
                 .getMetrics()
                 .registerCounter("log_hedged_appends", "Batches that were late and went to another pair", () ->
@@ -95,6 +99,20 @@ public final class PairAppender {
                 : context.peers().getPeer(nodeId).isFull;
     }
 
+    private double getDiskFill(int nodeId) {
+        return nodeId == context.getNodeId()
+                ? context.store().getDiskFill()
+                : context.peers().getPeer(nodeId).diskFill;
+    }
+
+    private void updateDiskBalance() {
+        diskBalance = DiskBalance.fromFills(ownCopysets.stream()
+                .flatMap(copyset -> copyset.nodeIds().stream())
+                .distinct()
+                .filter(nodeId -> !context.getHealth().isAvoided(nodeId))
+                .mapToDouble(this::getDiskFill));
+    }
+
     private double getLatencyNanos(int nodeId) {
         return context.getHealth().getLatencyNanos(nodeId, Resource.APPEND);
     }
@@ -103,7 +121,8 @@ public final class PairAppender {
         if (!context.environment().isEnabled(Mechanism.PAIR_SELECTION)) {
             return nodeId == context.getNodeId() ? 0 : 1;
         }
-        return context.membership().getPeerSelector().getCostNanos(nodeId, Resource.APPEND, getLatencyNanos(nodeId));
+        return context.membership().getPeerSelector().getCostNanos(nodeId, Resource.APPEND, getLatencyNanos(nodeId))
+                + diskBalance.getCostNanos(getDiskFill(nodeId));
     }
 
     private final class Append {

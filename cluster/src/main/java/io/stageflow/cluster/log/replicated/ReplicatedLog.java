@@ -443,6 +443,7 @@ public final class ReplicatedLog implements MessageLog {
                     .setIncarnation(self.incarnation)
                     .addAllReadyCopysetIds(context.store().isIndexBlocked() ? List.of() : self.readyCopysetIds)
                     .addAllRepairedCopysetIds(self.repairedCopysetIds)
+                    .setDiskFill((float) context.store().getDiskFill())
                     .setIsFull(context.store().isFull());
             KnownStream ownStream = opener.getCurrentStream();
             if (ownStream != null) {
@@ -462,6 +463,7 @@ public final class ReplicatedLog implements MessageLog {
             PeerTable.Peer peer = context.peers().getPeer(partnerNodeId);
             peer.currentEpoch = heartbeat.getCurrentEpoch();
             peer.incarnation = heartbeat.getIncarnation();
+            peer.diskFill = heartbeat.getDiskFill();
             peer.isFull = heartbeat.getIsFull();
             peer.readyCopysetIds.clear();
             peer.readyCopysetIds.addAll(heartbeat.getReadyCopysetIdsList());

@@ -9,6 +9,7 @@ import io.stageflow.cluster.log.proto.ReleaseEntry;
 import io.stageflow.cluster.log.proto.ReleaseList;
 import io.stageflow.cluster.log.proto.SegmentEntry;
 import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.control.peer.DiskBalance;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
@@ -65,6 +66,7 @@ public final class LogStore {
     private long syncCount;
     private boolean isCommitting;
     private long freeBytes = Long.MAX_VALUE;
+    private double diskFill;
     private int remainingFailureChecks;
 
     public LogStore(NodeEnvironment environment) {
@@ -131,6 +133,11 @@ public final class LogStore {
     /** Whether new bodies must go elsewhere, because the disk has reached its reserve or a write has just failed. */
     public boolean isFull() {
         return !reserve.allowsNewBodies(freeBytes) || hasFailingWrites();
+    }
+
+    /** See {@link DiskBalance}. */
+    public double getDiskFill() {
+        return diskFill;
     }
 
     /** Whether a repair may write, even if new bodies may not. */
@@ -325,6 +332,7 @@ public final class LogStore {
 
     private void recordFreeSpace(long measuredBytes) {
         freeBytes = measuredBytes;
+        diskFill = DiskBalance.computeFill(segments.sumKnownSizeBytes(), freeBytes);
         environment.getEventLoop().schedule(SPACE_CHECK_INTERVAL.toNanos(), this::checkFreeSpace);
     }
 

@@ -19,6 +19,7 @@ public final class PeerTable {
 
         public long currentEpoch = UNKNOWN_EPOCH;
         public boolean isFull;
+        public double diskFill;
         public final Set<Integer> readyCopysetIds = new TreeSet<>();
         public final Set<Integer> repairedCopysetIds = new TreeSet<>();
         public int outstandingReadCount;
