@@ -75,6 +75,15 @@ public final class ControlSettings {
      */
     public static final long RESERVATION_INTERVAL_NANOS = 250_000_000;
 
+    /**
+     * The priority of work beyond its share: above deferred work, and below every client's.
+     * journal/admission-by-cost.md.
+     */
+    public static final double EXCESS_PRIORITY = 0.375;
+
+    /** The cost of each further key of a request, which costs 1 with its first. journal/admission-by-cost.md. */
+    public static final double FURTHER_KEY_COST = 1.0 / 16;
+
     /** The share of admissions beyond which a key has the lowest priority. journal/admission-window.md. */
     public static final double MAX_KEY_SHARE = 0.03;
 

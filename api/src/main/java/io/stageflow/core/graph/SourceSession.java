@@ -1,5 +1,6 @@
 package io.stageflow.core.graph;
 
+import io.stageflow.control.ControlSettings;
 import io.stageflow.control.admission.AdmissionController;
 
 /**
@@ -12,6 +13,17 @@ public interface SourceSession<I> {
 
     /** Under sustained overload, a priority excludes those that are at least this much lower. */
     double PRIORITY_STEP = AdmissionController.PRIORITY_STEP;
+
+    /**
+     * For work beyond a client's share, which gets only the capacity that all others leave. It also waits for the
+     * further keys of recent requests, which take their time after the request has left the window.
+     */
+    double EXCESS_PRIORITY = ControlSettings.EXCESS_PRIORITY;
+
+    /** Returns the cost of a request with {@code keyCount} keys, as a multiple of one with a single key. */
+    static double computeCost(int keyCount) {
+        return 1 + (keyCount - 1) * ControlSettings.FURTHER_KEY_COST;
+    }
 
     /**
      * Admits one request if {@code priority} is above {@link Source#getLoad}. Use 0.5 for bulk work, 1 for ordinary

@@ -19,7 +19,8 @@ import java.util.function.LongSupplier;
  * connection allocates nothing.
  *
  * <p>A connection has one message in flight, so a sender's share of the node is its share of the open connections. A
- * sender above its fair share is last in its class, and gets the capacity that the others leave.
+ * sender above its fair share is last in its class. One that causes a surge ({@link SenderUsage}) comes after all
+ * classes, as do the recipients of long lists, and gets the capacity that the others leave.
  */
 public final class SenderAdmission {
     /** The result of {@link #admitConnection}. */
@@ -45,6 +46,10 @@ public final class SenderAdmission {
     /** A connection was admitted for its first message, and has already cost a TLS handshake. */
     private static final double FIRST_MESSAGE_BONUS = 4 * SourceSession.PRIORITY_STEP;
 
+    /** Below that of its messages, so that an admitted connection is not refused at once. */
+    private static final double SURGING_CONNECTION_PRIORITY =
+            SourceSession.EXCESS_PRIORITY - SourceSession.PRIORITY_STEP / 4;
+
     /** One in this many connections of senders without a history has the good priority, so that they can earn one. */
     private static final int PROMOTION_INTERVAL = 64;
 
@@ -69,6 +74,7 @@ public final class SenderAdmission {
 
     private final SenderRegistry registry;
     private final Source<?> source;
+    private final SenderUsage usage;
     private final int maxConnectionCount;
     private final LongSupplier nanoClock;
     private final Long2IntOpenHashMap connectionCountsBySender = new Long2IntOpenHashMap();
@@ -84,6 +90,7 @@ public final class SenderAdmission {
         this.source = source;
         this.maxConnectionCount = maxConnectionCount;
         this.nanoClock = nanoClock;
+        this.usage = new SenderUsage(nanoClock.getAsLong());
         this.memoryPressureEndNanos = nanoClock.getAsLong();
         for (SenderClass senderClass : SenderClass.values()) {
             countsByClass.put(senderClass, new ClassCounts());
@@ -123,8 +130,15 @@ public final class SenderAdmission {
                 && !isOverShare
                 && ++unknownConnectionCount % PROMOTION_INTERVAL == 0;
         double priority = isPromoted ? SenderClass.GOOD.priority : computePriority(senderClass, senderKey);
-        if (!source.admitPriority(applyFairShare(priority, isOverShare))
-                || connectionCount >= getConnectionLimit(senderClass, isOverShare, nanoClock.getAsLong())) {
+        long nowNanos = nanoClock.getAsLong();
+        if (!source.admitPriority(
+                        isSurging(senderClass, senderKey, nowNanos)
+                                ? SURGING_CONNECTION_PRIORITY
+                                : applyFairShare(priority, isOverShare))
+                || connectionCount >= getConnectionLimit(senderClass, isOverShare, nowNanos)) {
+            if (senderClass != SenderClass.BLOCKED) {
+                usage.recordRefusal(senderKey, nowNanos);
+            }
             registry.countAttempt(senderKey, false);
             getCounts(senderClass).refusedConnections.increment();
             return senderClass == SenderClass.BLOCKED ? Refusal.BLOCKED : Refusal.BUSY;
@@ -151,6 +165,12 @@ public final class SenderAdmission {
                 && connectionCountsBySender.get(SenderKeys.createKey(addressHigh, addressLow))
                         > Math.max(MIN_FAIR_SHARE, connectionCount / 2);
         return isRelay ? SenderClass.UNKNOWN : senderClass;
+    }
+
+    private boolean isSurging(SenderClass senderClass, long senderKey, long nowNanos) {
+        return senderClass != SenderClass.TRUSTED
+                && senderClass != SenderClass.BLOCKED
+                && usage.isSurging(senderKey, nowNanos);
     }
 
     private double computePriority(SenderClass senderClass, long senderKey) {
@@ -208,13 +228,18 @@ public final class SenderAdmission {
         public <I> Admission<I> admitMessage(SourceSession<I> session, long declaredSizeBytes) {
             synchronized (SenderAdmission.this) {
                 SenderClass senderClass = classifySender(addressHigh, addressLow);
-                messagePriority = computeMessagePriority(senderClass);
-                double bonus = hasRequestedMessage ? OPEN_CONNECTION_BONUS : FIRST_MESSAGE_BONUS;
+                long nowNanos = nanoClock.getAsLong();
+                boolean isSurging = isSurging(senderClass, senderKey, nowNanos);
+                messagePriority = isSurging ? SourceSession.EXCESS_PRIORITY : computeMessagePriority(senderClass);
+                double bonus = isSurging ? 0 : hasRequestedMessage ? OPEN_CONNECTION_BONUS : FIRST_MESSAGE_BONUS;
                 Admission<I> admission = session.admitRequest(
                         declaredSizeBytes, senderClass == SenderClass.BLOCKED ? 0 : messagePriority + bonus);
                 hasRequestedMessage = true;
                 boolean isAdmitted = admission instanceof Admission.Admitted;
                 hasAdmittedSinceClose |= isAdmitted;
+                if (!isAdmitted) {
+                    usage.recordRefusal(senderKey, nowNanos);
+                }
                 ClassCounts counts = getCounts(senderClass);
                 registry.countAttempt(senderKey, isAdmitted);
                 (isAdmitted ? counts.admittedMessages : counts.refusedMessages).increment();
@@ -257,7 +282,16 @@ public final class SenderAdmission {
             return ++floodedCount > committedCount && source.getLoad() >= SenderClass.SPAM.priority;
         }
 
-        public void recordCommit() {
+        /** Whether the current message may have more recipients than every server must accept. */
+        public boolean admitLongList() {
+            return messagePriority >= SenderClass.TRUSTED.priority
+                    || source.admitPriority(SourceSession.EXCESS_PRIORITY);
+        }
+
+        public void recordCommit(int mailboxCount) {
+            synchronized (SenderAdmission.this) {
+                usage.recordMessage(senderKey, SourceSession.computeCost(mailboxCount), nanoClock.getAsLong());
+            }
             committedCount++;
             overloadCount = 0;
         }

@@ -12,13 +12,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One admitted message, from MAIL to its commit or abort. Owned by the connection's event loop. */
 final class MailTransaction {
     static final int MAX_RECIPIENT_COUNT = 1000;
 
-    /** The minimum of RFC 5321 4.5.3.1.8. Further recipients need a permit from the server's shared budget. */
+    /**
+     * The minimum of RFC 5321 4.5.3.1.8. Further recipients need spare capacity, and a permit from the server's shared
+     * budget.
+     */
     private static final int GUARANTEED_RECIPIENT_COUNT = 100;
     /** Keeps the keys of a request, after alias expansion, within the limit of {@link Upload#commit}. */
     private static final int MAX_MAILBOX_LIST_SIZE_BYTES = 400 * 1024;
@@ -69,8 +73,12 @@ final class MailTransaction {
         return headerSizeBytes > 0;
     }
 
+    int getMailboxCount() {
+        return mailboxes.size();
+    }
+
     /** Adds {@code address} with all of its {@code accounts}, or with none, and returns the reply to RCPT. */
-    Reply addRecipient(String address, List<UserDirectory.Account> accounts) {
+    Reply addRecipient(String address, List<UserDirectory.Account> accounts, BooleanSupplier admitsLongList) {
         int listSizeBytes = mailboxListSizeBytes;
         for (UserDirectory.Account account : accounts) {
             listSizeBytes += ByteBufUtil.utf8Bytes(account.mailbox()) + KEY_OVERHEAD_BYTES;
@@ -79,7 +87,8 @@ final class MailTransaction {
         int missingPermitCount = Math.max(0, entryCount - GUARANTEED_RECIPIENT_COUNT - permitCount);
         if (envelope.getRecipientsCount() == MAX_RECIPIENT_COUNT
                 || listSizeBytes > MAX_MAILBOX_LIST_SIZE_BYTES
-                || hasUnexpandedAlias()) {
+                || hasUnexpandedAlias()
+                || (missingPermitCount > 0 && hasRecipients() && !admitsLongList.getAsBoolean())) {
             return Reply.TOO_MANY_RECIPIENTS;
         }
         if (missingPermitCount > 0 && !context.recipientBudget().tryAcquire(missingPermitCount)) {

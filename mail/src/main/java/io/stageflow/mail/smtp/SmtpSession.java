@@ -223,7 +223,10 @@ final class SmtpSession {
                 resolution -> {
                     Reply refusal = resolution.refusal();
                     sendRecipientReply(
-                            address, refusal != null ? refusal : message.addRecipient(address, resolution.accounts()));
+                            address,
+                            refusal != null
+                                    ? refusal
+                                    : message.addRecipient(address, resolution.accounts(), permit::admitLongList));
                 },
                 () -> sendRecipientReply(address, Reply.MAILBOX_UNAVAILABLE));
     }
@@ -343,7 +346,7 @@ final class SmtpSession {
         } else {
             hasUncountedRefusal = false;
             commandCount = 0;
-            permit.recordCommit();
+            permit.recordCommit(message.getMailboxCount());
             connection.awaitCommit(message.commit());
         }
         transaction = null;

@@ -79,6 +79,20 @@ class ClosedLoopTest {
     }
 
     @Test
+    void refusesASurgeFromAFewGoodSendersFirst() {
+        MailCluster cluster = new MailCluster(2);
+        double peak = SimulatedSenders.computePeak(cluster, Mix.LEGITIMATE);
+        SimulatedSenders ordinary = new SimulatedSenders(cluster, Mix.LEGITIMATE, peak / 4);
+        ordinary.measureAcceptedShare(20);
+        ordinary.firstLegitimateAddress = 4;
+        new SimulatedSenders(cluster, Mix.LEGITIMATE, 5 * peak).legitimateAddressCount = 4;
+        // The connections that are refused in the first second would have carried mail for up to 20 s.
+        assertThat(ordinary.measureAcceptedShare(15)).isGreaterThan(0.9);
+        assertThat(ordinary.measureAcceptedShare(10)).isGreaterThan(0.99);
+        assertThat(cluster.measureRate(DELIVERED, 5)).isGreaterThan(0.5 * peak);
+    }
+
+    @Test
     void acceptsLegitimateMailDuringAStorm() {
         MailCluster cluster = new MailCluster(2);
         double peak = SimulatedSenders.computePeak(cluster, Mix.INBOUND);

@@ -159,7 +159,7 @@ class SenderAdmissionTest {
     private boolean sendMessage(SenderAdmission.Permit permit) {
         boolean isAdmitted = permit.admitMessage(source.openSession(), 0) instanceof Admission.Admitted;
         if (isAdmitted) {
-            permit.recordCommit();
+            permit.recordCommit(1);
         }
         return isAdmitted;
     }

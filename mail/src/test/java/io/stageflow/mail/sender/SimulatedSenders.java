@@ -48,6 +48,11 @@ final class SimulatedSenders {
 
     boolean isFlood;
     boolean hasOneAddress;
+
+    // The range of the addresses that send legitimate mail.
+    int firstLegitimateAddress;
+    int legitimateAddressCount = 200;
+
     int offeredCount;
     int refusedCount;
     int acceptedCount;
@@ -163,7 +168,7 @@ final class SimulatedSenders {
             int costMicros = isSpam ? SPAM_MICROS : LEGITIMATE_MICROS;
             waitingCount--;
             sendCommand((int) (MailCluster.RECEIVE_SHARE * costMicros), () -> {
-                granted.recordCommit();
+                granted.recordCommit(1);
                 var _ = upload.commit(List.of(key), cluster.costFactor * costMicros)
                         .thenRun(() -> {
                             acceptedCount++;
@@ -208,7 +213,9 @@ final class SimulatedSenders {
         private IpRange drawAddress() {
             long index = hasOneAddress
                     ? 0
-                    : isSpam ? 200 + random.nextInt(random.nextInt(3) == 0 ? 500_000 : 2000) : random.nextInt(200);
+                    : isSpam
+                            ? 200 + random.nextInt(random.nextInt(3) == 0 ? 500_000 : 2000)
+                            : random.nextInt(firstLegitimateAddress, legitimateAddressCount);
             return new IpRange(
                     0,
                     IpRange.IPV4_MAPPED_PREFIX | (10L << 24) | ((index / 8) << 8) | (index % 8),
