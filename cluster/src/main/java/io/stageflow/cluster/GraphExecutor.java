@@ -99,7 +99,7 @@ public final class GraphExecutor {
 
     /** Starts admission and takeover. */
     public void start(DeferredRunner deferredRunner) {
-        source.start(deferredRunner);
+        source.start(deferredRunner, takeovers);
         takeovers.start();
         outboxSender.start();
         context.environment()

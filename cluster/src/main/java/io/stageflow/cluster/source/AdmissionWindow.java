@@ -7,6 +7,7 @@ import io.stageflow.control.admission.KeyShares;
 import io.stageflow.control.load.BacklogTracker;
 import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.control.load.NodeLoad;
+import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Clock;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,11 +18,12 @@ import org.jspecify.annotations.Nullable;
  * loop, except where noted.
  *
  * <p>A request holds a reservation until its body is complete, but for two reservation intervals at most, so that slow
- * clients do not hold the window. It then holds a slot until the stateless stages are done.
+ * clients do not hold the window. It then holds a slot until the stateless stages are done. So does a record that this
+ * node has taken over.
  */
 final class AdmissionWindow {
-    /** Above deferred work, and below every client. */
-    private static final double OVER_SHARE_KEY_PRIORITY = 1.5 * AdmissionController.PRIORITY_STEP;
+    /** The further keys of a request count for about the time until they are applied. */
+    private static final double KEY_COST_DECAY_NANOS = 1e9;
 
     private static final int MAX_TICK_WEIGHT = 10;
 
@@ -65,6 +67,9 @@ final class AdmissionWindow {
     private final AtomicInteger slotCount = new AtomicInteger();
     private volatile AtomicInteger currentReservations = new AtomicInteger();
     private volatile AtomicInteger previousReservations = new AtomicInteger();
+    private volatile double furtherKeyCost;
+    private volatile int takenOverCount;
+    private long lastTickNanos;
     private long intervalStartNanos;
     private long previousDelayNanos;
 
@@ -72,6 +77,7 @@ final class AdmissionWindow {
         clock = environment.getEventLoop();
         monitor = environment.getLoadMonitor();
         intervalStartNanos = clock.getNanoTime();
+        lastTickNanos = intervalStartNanos;
         Metrics metrics = environment.getMetrics();
         metrics.registerGauge("admission_window_requests", "Size of the admission window", this::getSize);
         metrics.registerGauge("admission_in_flight_requests", "Requests that hold the window", this::getInFlightCount);
@@ -94,7 +100,8 @@ final class AdmissionWindow {
 
     /** Thread-safe. */
     boolean admitPriority(double priority) {
-        return controller.admitPriority(priority, getInFlightCount());
+        int keyCost = priority <= ControlSettings.EXCESS_PRIORITY ? (int) furtherKeyCost : 0;
+        return controller.admitPriority(priority, getInFlightCount() + keyCost);
     }
 
     /** Thread-safe. */
@@ -109,7 +116,7 @@ final class AdmissionWindow {
 
     /** Returns false if {@code key} has had its share, and other requests need the capacity. Thread-safe. */
     boolean admitKey(String key) {
-        if (keyShares.exceedsShare(key) && !admitPriority(OVER_SHARE_KEY_PRIORITY)) {
+        if (keyShares.exceedsShare(key) && !admitPriority(ControlSettings.EXCESS_PRIORITY)) {
             return false;
         }
         keyShares.recordAdmission(key);
@@ -123,12 +130,25 @@ final class AdmissionWindow {
         return reservations;
     }
 
-    Slot acquireSlot() {
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes.
+    Slot acquireSlot(int keyCount) {
+        furtherKeyCost += SourceSession.computeCost(keyCount) - 1;
         slotCount.incrementAndGet();
         return new Slot();
     }
 
+    /** See {@link AdmissionController#startSlowly}. */
+    void startSlowly() {
+        controller.startSlowly();
+    }
+
+    /** Sets the records of takeovers that are in the stateless stages. */
+    void setTakenOverCount(int takenOverCount) {
+        this.takenOverCount = takenOverCount;
+    }
+
     /** See {@link NodeLoad} and {@link AdmissionController#endTick} for the parameters. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes.
     void endTick(
             long timerDelayNanos,
             long stageDelayNanos,
@@ -136,12 +156,15 @@ final class AdmissionWindow {
             long blockingNanos,
             double deferredPressure) {
         long nowNanos = clock.getNanoTime();
+        furtherKeyCost *= Math.exp((double) (lastTickNanos - nowNanos) / KEY_COST_DECAY_NANOS);
+        lastTickNanos = nowNanos;
         long backlogAgeNanos = backlog.updateAgeNanos(nowNanos);
         // A slow event loop has few ticks, so each counts several times. A pause delays only one, which counts once.
         int tickCount = Math.clamp(
                 Math.min(timerDelayNanos, previousDelayNanos) / ControlSettings.LOAD_TICK_NANOS, 1, MAX_TICK_WEIGHT);
         previousDelayNanos = timerDelayNanos;
         controller.setRoundTrip(monitor.getRoundTripNanos());
+        controller.setCommittedCount(slotCount.get());
         for (int tick = 0; tick < tickCount; tick++) {
             NodeLoad load =
                     monitor.endTick(timerDelayNanos, getInFlightCount(), stageDelayNanos, backlogAgeNanos, memoryShare);
@@ -156,6 +179,6 @@ final class AdmissionWindow {
     }
 
     private int getInFlightCount() {
-        return slotCount.get() + currentReservations.get() + previousReservations.get();
+        return slotCount.get() + takenOverCount + currentReservations.get() + previousReservations.get();
     }
 }

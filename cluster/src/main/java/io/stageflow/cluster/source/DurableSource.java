@@ -37,6 +37,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which requests a node admits. Thread-safe: the event loop publishes its state once per update interval. */
 public final class DurableSource {
+    /** The accepted work that does not pass this source. */
+    public interface Takeovers {
+        /** Returns the records that are in the stateless stages. */
+        int countRunningRecords();
+
+        /** Returns the earlier streams known here that may still hold undelivered records. */
+        int countUnsealedStreams();
+    }
+
     static final double ORDINARY_PRIORITY = 1;
 
     private final ExecutionContext context;
@@ -51,6 +60,7 @@ public final class DurableSource {
     private final boolean isAdmissionControlEnabled;
     private final boolean isPartitionRefusalEnabled;
     private final Map<OverloadReason, LongAdder> refusalCounts = new EnumMap<>(OverloadReason.class);
+    private boolean hasOpened;
     private volatile @Nullable OverloadReason closedReason = OverloadReason.NOT_READY;
 
     public DurableSource(
@@ -107,20 +117,21 @@ public final class DurableSource {
     }
 
     /** Starts the ticks. Their intervals are random, because a fixed one can lock onto the period of a CPU quota. */
-    public void start(DeferredRunner deferredRunner) {
+    public void start(DeferredRunner deferredRunner, Takeovers takeovers) {
         EventLoop eventLoop = context.environment().getEventLoop();
         long intervalNanos = ControlSettings.LOAD_TICK_NANOS / 2
                 + context.environment().getRandom().nextLong(ControlSettings.LOAD_TICK_NANOS);
         long dueNanos = eventLoop.getNanoTime() + intervalNanos;
         eventLoop.schedule(intervalNanos, () -> {
-            endTick(eventLoop.measureDelayNanos(dueNanos), deferredRunner.getAdmissionPressure());
-            start(deferredRunner);
+            endTick(eventLoop.measureDelayNanos(dueNanos), deferredRunner.getAdmissionPressure(), takeovers);
+            start(deferredRunner, takeovers);
         });
     }
 
-    private void endTick(long timerDelayNanos, double deferredPressure) {
+    private void endTick(long timerDelayNanos, double deferredPressure, Takeovers takeovers) {
         buffers.reclaimMemory();
         queueDelay.recordNanos(timerDelayNanos + context.pipeline().getQueueDelayNanos());
+        window.setTakenOverCount(takeovers.countRunningRecords());
         window.endTick(
                 timerDelayNanos,
                 context.pipeline().getQueueDelayNanos(),
@@ -128,6 +139,11 @@ public final class DurableSource {
                 context.pipeline().getBlockingNanos(),
                 deferredPressure);
         context.router().endTick();
+        hasOpened |= closedReason == null;
+        // A restarted node is cold, and is about to deliver what it accepted before.
+        if (!hasOpened && takeovers.countUnsealedStreams() > 0) {
+            window.startSlowly();
+        }
         closedReason =
                 context.pipeline().isAvailable() ? context.log().checkWritable() : OverloadReason.STAGE_UNAVAILABLE;
     }

@@ -261,7 +261,7 @@ final class RequestWriter {
         OwnRequest(MessageId messageId, List<String> keys, int tailSizeBytes, Runnable appliedCallback) {
             super(messageId);
             this.appliedCallback = appliedCallback;
-            slot = window.acquireSlot();
+            slot = window.acquireSlot(keys.size());
             this.keys = keys;
             heldBytes = tailSizeBytes; // The BodyBuffer has counted these bytes.
             setHeldBytes(getOverheadBytes() + tailSizeBytes);

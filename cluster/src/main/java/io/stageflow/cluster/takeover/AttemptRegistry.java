@@ -11,6 +11,7 @@ import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Clock;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -33,25 +34,57 @@ final class AttemptRegistry {
             new RpcMethod<>(82, "exchange-attempts", AttemptExchange.parser(), AttemptExchange.parser());
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+    /** After this time, a pass of another holder counts as stuck. */
+    private static final long MAX_PASS_NANOS = Duration.ofSeconds(20).toNanos();
+
+    private record ForeignPass(int nodeId, long startNanos) {}
+
+    private final Clock clock;
     private final Rpc rpc;
     private final Membership membership;
     private final StreamRecovery recovery;
     private final int nodeId;
     private final long processId;
     private final Map<StreamId, Map<Long, TakeoverAttempt>> attemptsByStream = new HashMap<>();
+
+    /** The last pass that another holder has begun, unless it has ended. */
+    private final Map<StreamId, ForeignPass> foreignPassesByStream = new HashMap<>();
+
     private long version;
     private boolean isStopping;
 
     AttemptRegistry(NodeEnvironment environment, Rpc rpc, Membership membership, StreamRecovery recovery) {
         this.nodeId = environment.getNodeId();
+        this.clock = environment.getEventLoop();
         this.rpc = rpc;
         this.membership = membership;
         this.recovery = recovery;
         this.processId = environment.getRandom().nextLong();
-        rpc.registerHandler(
-                EXCHANGE,
-                (_, request) ->
-                        CompletableFuture.completedFuture(Packet.of(createExchange(mergeExchange(request.message())))));
+        rpc.registerHandler(EXCHANGE, (senderId, request) -> {
+            StreamId streamId = mergeExchange(request.message());
+            recordForeignPass(streamId, senderId, request.message().getSenderProcessId());
+            return CompletableFuture.completedFuture(Packet.of(createExchange(streamId)));
+        });
+    }
+
+    /** Whether another healthy holder is running the stream's records, so that a second pass would only repeat them. */
+    boolean hasForeignPass(StreamId streamId) {
+        ForeignPass pass = foreignPassesByStream.get(streamId);
+        return pass != null
+                && clock.getNanoTime() - pass.startNanos() < MAX_PASS_NANOS
+                && !membership.getPeerHealth().isAvoided(pass.nodeId());
+    }
+
+    private void recordForeignPass(StreamId streamId, int senderId, long senderProcessId) {
+        TakeoverAttempt attempt = getAttempts(streamId).get(senderProcessId);
+        if (senderId == nodeId || attempt == null) {
+            return;
+        }
+        if (!attempt.hasSequence()) {
+            foreignPassesByStream.computeIfPresent(streamId, (_, pass) -> pass.nodeId() == senderId ? null : pass);
+        } else if (attempt.getSequence() == ALL_SEQUENCES) {
+            foreignPassesByStream.put(streamId, new ForeignPass(senderId, clock.getNanoTime()));
+        }
     }
 
     /**
@@ -80,6 +113,7 @@ final class AttemptRegistry {
 
     void retainStreams(Collection<StreamId> streamIds) {
         attemptsByStream.keySet().retainAll(streamIds);
+        foreignPassesByStream.keySet().retainAll(streamIds);
     }
 
     private CompletableFuture<List<Long>> publishAttempt(StreamId streamId, TakeoverAttempt.Builder attempt) {

@@ -47,6 +47,7 @@ final class StreamTakeover {
     private final Map<Long, Resequencer> resequencersBySequence = new TreeMap<>();
     private final Map<Long, RecoveredRequest> unappliedRequests = new TreeMap<>();
     private final SequenceSet finishedSequences = new SequenceSet();
+    private int processingCount;
 
     StreamTakeover(ExecutionContext context, AttemptRegistry attempts, StreamId streamId) {
         this.context = context;
@@ -92,6 +93,10 @@ final class StreamTakeover {
                 .thenApply(_ -> unfinishedCount);
     }
 
+    int getProcessingCount() {
+        return processingCount;
+    }
+
     /** The age of a request counts from the scan that found it. */
     Stream<UndeliveredRequest> streamUndeliveredRequests() {
         return unappliedRequests.values().stream()
@@ -118,6 +123,7 @@ final class StreamTakeover {
                 RecoveredRecord recovered, boolean usesFallback, UnaryOperator<StageCaller> callerDecorator) {
             RecordContent content = recovered.content();
             keys = content.keys();
+            processingCount++;
             return context.outputs()
                     .routeStoredRecord(
                             messageId,
@@ -125,6 +131,7 @@ final class StreamTakeover {
                             usesFallback,
                             () -> context.log().isFinished(messageId),
                             callerDecorator)
+                    .whenComplete((_, _) -> processingCount--)
                     .thenAccept(items -> resequencer.releaseRequest(
                             this,
                             context.router().createRoute(messageId, content.keys()),

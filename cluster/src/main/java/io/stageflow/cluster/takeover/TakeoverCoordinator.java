@@ -12,6 +12,7 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.queue.ExecutionContext;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.cluster.source.DurableSource;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * <p>Holders act in rank order. A holder of a later rank normally finds the checkpoint that an earlier one published,
  * and has nothing to do. Acting without need is harmless (I6).
  */
-public final class TakeoverCoordinator {
+public final class TakeoverCoordinator implements DurableSource.Takeovers {
     private static final Logger LOGGER = LoggerFactory.getLogger(TakeoverCoordinator.class);
     private static final long RANK_DELAY_NANOS = Duration.ofMillis(1500).toNanos();
 
@@ -98,7 +99,7 @@ public final class TakeoverCoordinator {
     }
 
     public void start() {
-        environment.getEventLoop().scheduleRepeatedly(Membership.HEARTBEAT_INTERVAL, () -> {
+        environment.scheduleMaintenance(Membership.HEARTBEAT_INTERVAL, () -> {
             List<OpenStream> streams = recovery.listOpenStreams();
             watches.keySet()
                     .retainAll(streams.stream().map(OpenStream::streamId).toList());
@@ -112,6 +113,14 @@ public final class TakeoverCoordinator {
         return attempts.withdrawAttempts();
     }
 
+    @Override
+    public int countRunningRecords() {
+        return watches.values().stream()
+                .mapToInt(watch -> watch.takeover.getProcessingCount())
+                .sum();
+    }
+
+    @Override
     public int countUnsealedStreams() {
         return (int) recovery.listOpenStreams().stream()
                 .filter(OpenStream::isSuperseded)
@@ -160,6 +169,11 @@ public final class TakeoverCoordinator {
             // The writer is still delivering its requests, even after it has opened another stream.
             watch.nextPassNanos = watch.isWrittenByThisProcess ? watch.fenceNanos : nowNanos;
             watch.passCount = 0;
+        }
+        if (attempts.hasForeignPass(stream.streamId())) {
+            // That pass's deliveries take a round more, so the holders start again in the order of their ranks.
+            watch.triggeredNanos = nowNanos;
+            watch.nextPassNanos = nowNanos + RANK_DELAY_NANOS;
         }
         watch.isTriggered = isAbandoned || !stalledPartitionIds.isEmpty();
         if (!watch.isTriggered

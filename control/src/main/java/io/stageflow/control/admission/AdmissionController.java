@@ -43,6 +43,9 @@ public final class AdmissionController {
     /** The completion rate is a mean over this many ticks, so it is too low at the start of a burst. */
     private static final int RATE_TICK_COUNT = (int) (1 / LOAD_SMOOTHING);
 
+    /** So many requests may be in flight at any completion rate. */
+    private static final int MIN_DRAINING_COUNT = 4;
+
     private static final double DEFERRED_PRESSURE_GAIN = 5;
     private static final double MEMORY_TICK_COUNT = 60e9 / LOAD_TICK_NANOS;
 
@@ -58,6 +61,7 @@ public final class AdmissionController {
     /** At most twice the window of the last overload. It returns to the initial size within minutes. */
     private double idleSize = INITIAL_WINDOW_SIZE;
 
+    private boolean isStartingSlowly;
     private double meanInFlightCount;
     private double recentInFlightCount;
     private double recentRefusedPriority;
@@ -66,6 +70,8 @@ public final class AdmissionController {
     private double storeSumNanos;
     private double latencySumNanos;
     private double completionCount;
+    private double slowDrainableCount;
+    private int committedCount;
     private int slowDrainTickCount;
 
     public int getWindowSize() {
@@ -103,9 +109,27 @@ public final class AdmissionController {
         maxNetworkNanos = Math.max(MAX_NETWORK_DELAY_NANOS, 1.25 * (double) roundTripNanos);
     }
 
+    /**
+     * Continues with the smallest window. Until an overload, each prompt request restores a part of the initial one.
+     */
+    public void startSlowly() {
+        isStartingSlowly = true;
+        idleSize = MIN_WINDOW_SIZE;
+        windowSize = MIN_WINDOW_SIZE;
+    }
+
+    /** Sets the requests in flight whose body is complete. The others may never complete. */
+    public void setCommittedCount(int committedCount) {
+        this.committedCount = committedCount;
+    }
+
     /** Records a request that was stored in {@code storeNanos}, and left the window after {@code latencyNanos}. */
     public void recordCompletion(long storeNanos, long latencyNanos) {
         completionCount++;
+        isStartingSlowly &= !isOverloaded();
+        if (isStartingSlowly && (double) latencyNanos < targetLatencyNanos) {
+            idleSize = Math.min(INITIAL_WINDOW_SIZE, idleSize + 2);
+        }
         storeSumNanos += Math.min((double) storeNanos, MAX_ERROR_RATIO * targetLatencyNanos);
         latencySumNanos += Math.min((double) latencyNanos, MAX_ERROR_RATIO * targetLatencyNanos);
     }
@@ -128,7 +152,7 @@ public final class AdmissionController {
         double starvedOccupancy = isOverloaded() ? loopPressure : 0;
         minOccupancy = Math.max(
                 Math.max(starvedOccupancy, 2 * load.memoryShare()), Math.max(backlogPressure, deferredPressure));
-        minOccupancy = Math.max(minOccupancy, updateDrainOccupancy(inFlightCount, latencyPressure));
+        minOccupancy = Math.max(minOccupancy, updateDrainOccupancy(latencyPressure));
         moveCutoff(fittingSize, inFlightCount);
         latencySumNanos *= 1 - LOAD_SMOOTHING;
         storeSumNanos *= 1 - LOAD_SMOOTHING;
@@ -173,20 +197,22 @@ public final class AdmissionController {
         double retainedSize = pressure < 1 ? Math.min(windowSize, 2 * meanInFlightCount) : 0;
         double size = Math.max(Math.max(loadedSize, retainedSize), (1 - pressure) * Math.max(idleSize, drainableCount));
         // Without completions the pressure is 0, and each admitted request would enlarge the window.
-        return Math.min(size, Math.max(INITIAL_WINDOW_SIZE, MAX_DRAIN_RATIO * drainableCount));
+        return Math.min(
+                size, Math.max(isStartingSlowly ? idleSize : INITIAL_WINDOW_SIZE, MAX_DRAIN_RATIO * drainableCount));
     }
 
     /**
      * A burst may exceed the smallest window several times, which is a minute of work for a tiny node. Returns the
-     * requests in flight divided by those that drain in {@code MAX_DRAIN_RATIO} targets, once that has stayed above 1
-     * since a late completion. Otherwise returns 0.
+     * committed requests divided by those that drain in {@code MAX_DRAIN_RATIO} targets, once that has stayed above 1
+     * for a second since a late completion. Otherwise returns 0.
      */
-    private double updateDrainOccupancy(int inFlightCount, double latencyPressure) {
-        double occupancy = inFlightCount / Math.max(1, MAX_DRAIN_RATIO * computeDrainableCount());
-        boolean isSlow =
-                inFlightCount > MIN_WINDOW_SIZE && occupancy > 1 && (latencyPressure > 1 || slowDrainTickCount > 0);
-        slowDrainTickCount = isSlow ? Math.min(slowDrainTickCount + 1, RATE_TICK_COUNT) : 0;
-        return slowDrainTickCount == RATE_TICK_COUNT ? occupancy : 0;
+    private double updateDrainOccupancy(double latencyPressure) {
+        // The mean of a few ticks would jump with each completion of such a node.
+        slowDrainableCount += LOAD_SMOOTHING / 4 * (computeDrainableCount() - slowDrainableCount);
+        double occupancy = committedCount / Math.max(MIN_DRAINING_COUNT, MAX_DRAIN_RATIO * slowDrainableCount);
+        boolean isSlow = occupancy > 1 && (latencyPressure > 1 || slowDrainTickCount > 0);
+        slowDrainTickCount = isSlow ? Math.min(slowDrainTickCount + 1, 2 * RATE_TICK_COUNT) : 0;
+        return slowDrainTickCount == 2 * RATE_TICK_COUNT ? occupancy : 0;
     }
 
     /** Returns the requests that complete within the target latency, at the recent completion rate. */

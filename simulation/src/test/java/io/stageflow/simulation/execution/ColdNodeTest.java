@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.SimulatedProcess;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +22,6 @@ class ColdNodeTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "KB16", message = "delivery p99")
     void deliversWithinThirtySecondsAfterAllNodesRestartInASurge() {
         assertSurgeIsDelivered(restartColdNodesInASurge(), WARM_CAPACITY);
     }
@@ -51,7 +49,6 @@ class ColdNodeTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "KB51", message = "delivery p99")
     void deliversTheSmallestWindowWithinThirtySecondsAtOneRequestPerSecond() {
         assertSurgeIsDelivered(createFixture(1), 1);
     }
