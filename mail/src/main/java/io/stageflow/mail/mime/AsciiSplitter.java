@@ -1,9 +1,6 @@
 package io.stageflow.mail.mime;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
@@ -15,17 +12,19 @@ import java.nio.charset.StandardCharsets;
 public final class AsciiSplitter {
     public static final int BLOCK_LENGTH = 2048;
 
-    private static final VarHandle LONG_VIEW =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    /** The length that the array of {@link #splitBlock} needs. */
+    public static final int BOUNDS_LENGTH = BLOCK_LENGTH + 16;
+
     private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long HIGH_BITS = LOW_BITS << 7;
 
     private final byte[] bytes;
     private final ByteBuffer bytesView;
     private final boolean includesSymbols;
     private final CharsetEncoder asciiEncoder = StandardCharsets.US_ASCII.newEncoder();
 
-    /** Bit n is set if byte n of the block belongs to a word. */
-    private final byte[] wordBits = new byte[BLOCK_LENGTH / Byte.SIZE];
+    /** Bit n of element m is set if byte 8m + n of the block belongs to a word. */
+    private final long[] wordBits = new long[BLOCK_LENGTH / Long.BYTES];
 
     /**
      * {@code bytes} holds the block and eight more bytes. Words consist of letters and digits, and with
@@ -52,39 +51,85 @@ public final class AsciiSplitter {
      * bounds. It is odd if the last word reaches the end of the block. The bytes before the block begin the first word.
      */
     public int splitBlock(int start, int length, int[] bounds) {
-        foldBlock(start, length);
+        int groupCount = (length + 7) >>> 3;
+        if (includesSymbols) {
+            markWithSymbols(bytes, start, groupCount, wordBits);
+        } else {
+            markWithoutSymbols(bytes, start, groupCount, wordBits);
+        }
+        foldCase(bytes, start, groupCount);
         long previousBit = Integer.signum(start);
         int boundCount = (int) previousBit;
         bounds[0] = 0;
         for (int offset = 0; offset < length; offset += Long.SIZE) {
-            long bits = (long) LONG_VIEW.get(wordBits, offset >>> 3);
+            long bits = joinBits(offset >>> 3);
             long changes = (bits ^ ((bits << 1) | previousBit)) & (-1L >>> Math.max(0, offset + Long.SIZE - length));
             previousBit = bits >>> 63;
-            for (int endCount = boundCount + Long.bitCount(changes); boundCount < endCount; boundCount++) {
-                bounds[boundCount] = start + offset + Long.numberOfTrailingZeros(changes);
-                changes &= changes - 1;
-            }
+            storePositions(changes, start + offset, bounds, boundCount);
+            boundCount += Long.bitCount(changes);
         }
         return boundCount;
     }
 
     /** Sets the high bit of exactly those ASCII {@code bytes} that are in {@code [first, last]}. */
     public static long markRange(long bytes, int first, int last) {
-        return (bytes + (0x80 - first) * LOW_BITS) & ~(bytes + (0x7f - last) * LOW_BITS);
+        return (bytes + (0x80 - first) * LOW_BITS) ^ (bytes + (0x7f - last) * LOW_BITS);
     }
 
-    private void foldBlock(int start, int length) {
-        for (int index = 0; index < (length + 7) >>> 3; index++) {
-            long original = (long) LONG_VIEW.get(bytes, start + Long.BYTES * index);
-            long lowerCase = original | (0x20 * LOW_BITS);
-            LONG_VIEW.set(bytes, start + Long.BYTES * index, lowerCase);
-            long marks = markRange(lowerCase, 'a', 'z') | markRange(original, '0', '9');
-            if (includesSymbols) {
-                marks |=
-                        markRange(original, '$', '%') | markRange(original, '!', '!') | markRange(original, '\'', '\'');
-            }
-            // The product gathers the eight high bits in its highest byte.
-            wordBits[index] = (byte) (((marks & (LOW_BITS << 7)) * 0x0002040810204081L) >>> 56);
+    // The compiler vectorizes these three loops, but not one loop that both marks and folds (journal/text-scanning.md).
+    private static void markWithoutSymbols(byte[] block, int start, int groupCount, long[] bits) {
+        for (int index = 0; index < groupCount; index++) {
+            bits[index] = gatherHighBits(markAlphanumerics(ByteSearch.readWord(block, start + Long.BYTES * index)));
         }
+    }
+
+    private static void markWithSymbols(byte[] block, int start, int groupCount, long[] bits) {
+        for (int index = 0; index < groupCount; index++) {
+            long group = ByteSearch.readWord(block, start + Long.BYTES * index);
+            bits[index] = gatherHighBits(markAlphanumerics(group)
+                    | markRange(group, '$', '%')
+                    | markRange(group, '!', '!')
+                    | markRange(group, '\'', '\''));
+        }
+    }
+
+    private static void foldCase(byte[] block, int start, int groupCount) {
+        for (int index = 0; index < groupCount; index++) {
+            int offset = start + Long.BYTES * index;
+            ByteSearch.writeWord(block, offset, ByteSearch.readWord(block, offset) | (0x20 * LOW_BITS));
+        }
+    }
+
+    private static long markAlphanumerics(long group) {
+        return markRange(group | (0x20 * LOW_BITS), 'a', 'z') | markRange(group, '0', '9');
+    }
+
+    private static long gatherHighBits(long marks) {
+        return ((marks & HIGH_BITS) * 0x0002040810204081L) >>> 56;
+    }
+
+    private long joinBits(int index) {
+        long[] bits = wordBits;
+        return bits[index]
+                | (bits[index + 1] << 8)
+                | (bits[index + 2] << 16)
+                | (bits[index + 3] << 24)
+                | (bits[index + 4] << 32)
+                | (bits[index + 5] << 40)
+                | (bits[index + 6] << 48)
+                | (bits[index + 7] << 56);
+    }
+
+    /** Stores {@code base} plus the position of each set bit, and then up to eight meaningless values. */
+    private static void storePositions(long setBits, int base, int[] target, int offset) {
+        long bits = setBits;
+        int index = offset;
+        do {
+            for (int lane = 0; lane < 8; lane++) {
+                target[index + lane] = base + Long.numberOfTrailingZeros(bits);
+                bits &= bits - 1;
+            }
+            index += 8;
+        } while (bits != 0);
     }
 }

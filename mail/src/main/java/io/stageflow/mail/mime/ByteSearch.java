@@ -39,19 +39,36 @@ public final class ByteSearch {
         return (long) LONG_VIEW.get(bytes, index);
     }
 
+    static void writeWord(byte[] bytes, int index, long word) {
+        LONG_VIEW.set(bytes, index, word);
+    }
+
     /** Returns the index of the first byte that equals the ASCII {@code value}, or {@code end}. */
     public static int findByte(byte[] bytes, int start, int end, char value) {
         int index = start;
         for (; index <= end - Long.BYTES; index += Long.BYTES) {
             long matches = markZeroBytes(readWord(bytes, index) ^ (LOW_BITS * value));
             if (matches != 0) {
-                return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+                return index + (Long.numberOfTrailingZeros(matches) >>> 3);
             }
         }
         while (index < end && bytes[index] != value) {
             index++;
         }
         return index;
+    }
+
+    /** Returns the index of the first of two ASCII values. One must occur, with seven more bytes after it. */
+    static int findEitherByte(byte[] bytes, int start, char first, char second) {
+        for (int index = start; ; index += Long.BYTES) {
+            long word = readWord(bytes, index);
+            long matches = (((word ^ (LOW_BITS * first)) - LOW_BITS) | ((word ^ (LOW_BITS * second)) - LOW_BITS))
+                    & ~word
+                    & HIGH_BITS;
+            if (matches != 0) {
+                return index + (Long.numberOfTrailingZeros(matches) >>> 3);
+            }
+        }
     }
 
     /** Returns the index after the first LF, or {@code end}. */

@@ -21,6 +21,11 @@ final class HtmlScanner implements MimeHandler {
 
     private final char[] markup = new char[MAX_MARKUP_LENGTH];
     private final char[] output = new char[2 * PartDecoder.CHUNK_SIZE + MAX_MARKUP_LENGTH];
+    private final MarkupText chunk = new MarkupText(2 * PartDecoder.CHUNK_SIZE);
+
+    /** A tag that was collected in {@code markup}. */
+    private final MarkupText collectedTag = new MarkupText(MAX_MARKUP_LENGTH);
+
     private MimeHandler handler;
     private State state = State.TEXT;
     private int markupLength;
@@ -30,13 +35,6 @@ final class HtmlScanner implements MimeHandler {
     private int matchedLength;
     private char lastFlushedCharacter;
     private boolean followsTag;
-
-    /** The current chunk, with the indexes of its array. The JDK vectorizes the search of a string only. */
-    private String chunk = "";
-
-    // The results of the last searches in the chunk.
-    private int ampersandIndex;
-    private int apostropheIndex;
 
     HtmlScanner(MimeHandler handler) {
         this.handler = handler;
@@ -53,9 +51,7 @@ final class HtmlScanner implements MimeHandler {
     public void onText(char[] text, int offset, int length) {
         int end = offset + length;
         int index = offset;
-        chunk = new String(text, 0, end);
-        ampersandIndex = -1;
-        apostropheIndex = -1;
+        chunk.loadText(text, offset, end);
         while (index < end) {
             index = switch (state) {
                 case TEXT -> scanText(text, index, end);
@@ -77,38 +73,54 @@ final class HtmlScanner implements MimeHandler {
         }
     }
 
+    /** Scans text and the tags that are complete in the chunk, which need no state and no copy. */
     private int scanText(char[] text, int start, int end) {
-        if (ampersandIndex < start) {
-            ampersandIndex = findCharacter('&', start);
+        int index = start;
+        while (true) {
+            int textEnd = chunk.findMarkup(index);
+            if (textEnd > index) {
+                appendText(text, index, textEnd);
+            }
+            if (textEnd == end) {
+                return end;
+            }
+            index = textEnd + 1;
+            int tagEnd = text[textEnd] == '<' && index < end ? skipTag(text[index], index, end) : end;
+            if (tagEnd >= end) {
+                state = text[textEnd] == '<' ? State.TAG_START : State.ENTITY;
+                markupLength = 0;
+                matchedLength = 0;
+                lastTagCharacter = 0;
+                return index;
+            }
+            index = tagEnd + 1;
         }
-        int index = text[start] == '<' ? start : HtmlTag.findCharacter(chunk, start, ampersandIndex, '<');
-        if (followsTag && index > start) {
+    }
+
+    private void appendText(char[] text, int start, int end) {
+        if (followsTag) {
             reportBoundary(text[start]);
         }
-        System.arraycopy(text, start, output, outputLength, index - start);
-        outputLength += index - start;
-        if (index == end) {
+        System.arraycopy(text, start, output, outputLength, end - start);
+        outputLength += end - start;
+    }
+
+    /** Returns the index of the tag's {@code >}, or at least {@code end} if the tag needs the state machine. */
+    private int skipTag(char firstCharacter, int start, int end) {
+        if (!isAsciiLetter(firstCharacter) && firstCharacter != '/') {
             return end;
         }
-        if (text[index] == '<' && index + 1 < end && (isAsciiLetter(text[index + 1]) || text[index + 1] == '/')) {
-            // Most tags are complete in their chunk, so they need no state and no copy.
-            HtmlTag tag = HtmlTag.classifyTag(text, index + 1, end);
-            int tagEnd = tag == HtmlTag.SCRIPT || tag == HtmlTag.STYLE ? end : findTagEnd(text, index + 2, end);
-            if (tagEnd < end) {
-                if (tag == HtmlTag.LINK || tag == HtmlTag.IMAGE) {
-                    reportLink(tag, chunk, index + 1, Math.min(tagEnd, index + 1 + MAX_MARKUP_LENGTH));
-                }
-                output[outputLength] = '\n';
-                outputLength += tag == HtmlTag.BLOCK ? 1 : 0;
-                followsTag = tag != HtmlTag.BLOCK;
-                return tagEnd + 1;
+        HtmlTag tag = chunk.classifyTag(start);
+        int tagEnd = tag == HtmlTag.SCRIPT || tag == HtmlTag.STYLE ? end : chunk.findTagEnd(start + 1);
+        if (tagEnd < end) {
+            if (tag == HtmlTag.LINK || tag == HtmlTag.IMAGE) {
+                reportLink(tag, chunk, start, Math.min(tagEnd, start + MAX_MARKUP_LENGTH));
             }
+            output[outputLength] = '\n';
+            outputLength += tag == HtmlTag.BLOCK ? 1 : 0;
+            followsTag = tag != HtmlTag.BLOCK;
         }
-        state = text[index] == '<' ? State.TAG_START : State.ENTITY;
-        markupLength = 0;
-        matchedLength = 0;
-        lastTagCharacter = 0;
-        return index + 1;
+        return tagEnd;
     }
 
     /** Reports the tags before {@code nextCharacter} if they are inside a word. */
@@ -121,56 +133,12 @@ final class HtmlScanner implements MimeHandler {
         }
     }
 
-    private void reportLink(HtmlTag tag, String source, int start, int end) {
-        String url = handler.usesOnlyText()
-                ? ""
-                : HtmlTag.findAttribute(source, start, end, tag == HtmlTag.LINK ? "href" : "src");
+    private void reportLink(HtmlTag tag, MarkupText source, int start, int end) {
+        String url =
+                handler.usesOnlyText() ? "" : source.findAttribute(start, end, tag == HtmlTag.LINK ? "href" : "src");
         if (!url.isEmpty()) {
             flushOutput();
-            handler.onLink(url.replace("&amp;", "&"));
-        }
-    }
-
-    private int findCharacter(char character, int start) {
-        return HtmlTag.findCharacter(chunk, start, chunk.length(), character);
-    }
-
-    /** Returns the index of the first {@code >} outside a quoted value, or at least {@code end}. */
-    private int findTagEnd(char[] text, int start, int end) {
-        int bracketIndex = findCharacter('>', start);
-        if (apostropheIndex < start) {
-            apostropheIndex = findCharacter('\'', start);
-        }
-        boolean mayBeQuoted = mayEndInValue(text, start, bracketIndex, '"')
-                || (apostropheIndex < bracketIndex && mayEndInValue(text, start, bracketIndex, '\''));
-        return mayBeQuoted ? skipAttributes(text, start, end) : bracketIndex;
-    }
-
-    /** Whether the last {@code quote} in {@code text[start, end)} can open a value. */
-    private static boolean mayEndInValue(char[] text, int start, int end, char quote) {
-        int index = end - 1;
-        while (index >= start && text[index] != quote) {
-            index--;
-        }
-        return index >= start && (text[index - 1] == '=' || text[index - 1] <= ' ');
-    }
-
-    /** Like {@link #findTagEnd}, but reads every attribute. */
-    private int skipAttributes(char[] text, int start, int end) {
-        int index = start;
-        while (true) {
-            while (index < end && (char) (text[index] - '=') > '>' - '=') {
-                index++;
-            }
-            if (index >= end || text[index] == '>') {
-                return index;
-            }
-            do {
-                index++;
-            } while (index < end && text[index] <= ' ');
-            if (index < end && (text[index] == '"' || text[index] == '\'')) {
-                index = findCharacter(text[index], index + 1);
-            }
+            handler.onLink(url.indexOf('&') < 0 ? url : url.replace("&amp;", "&"));
         }
     }
 
@@ -211,7 +179,7 @@ final class HtmlScanner implements MimeHandler {
     }
 
     private int scanQuotedValue(char[] text, int start, int end) {
-        int index = findCharacter(lastTagCharacter, start);
+        int index = chunk.findCharacter(start, lastTagCharacter);
         appendMarkup(text, start, index);
         state = index < end ? State.TAG : State.QUOTED_VALUE;
         return index;
@@ -220,11 +188,12 @@ final class HtmlScanner implements MimeHandler {
     private void endTag() {
         followsTag = true;
         state = State.TEXT;
-        HtmlTag tag = HtmlTag.classifyTag(markup, 0, markupLength);
+        collectedTag.loadText(markup, 0, markupLength);
+        HtmlTag tag = collectedTag.classifyTag(0);
         switch (tag) {
             case INLINE -> {}
             case BLOCK -> output[outputLength++] = '\n';
-            case LINK, IMAGE -> reportLink(tag, new String(markup, 0, markupLength), 0, markupLength);
+            case LINK, IMAGE -> reportLink(tag, collectedTag, 0, markupLength);
             case SCRIPT, STYLE -> {
                 if (markup[0] != '/') {
                     rawTextEnd = tag == HtmlTag.SCRIPT ? "</script" : "</style";
@@ -238,26 +207,31 @@ final class HtmlScanner implements MimeHandler {
     }
 
     private int scanComment(char[] text, int start, int end) {
-        for (int index = start; index < end; index++) {
-            if (text[index] == '>' && matchedLength >= 2) {
+        int index = start;
+        while (index < end) {
+            char character = text[index++];
+            if (character == '>' && matchedLength >= 2) {
                 state = State.TEXT;
-                return index + 1;
+                return index;
             }
-            matchedLength = text[index] == '-' ? matchedLength + 1 : 0;
+            matchedLength = character == '-' ? matchedLength + 1 : 0;
+            index = matchedLength == 0 ? chunk.findCharacter(index, '-') : index;
         }
         return end;
     }
 
     private int scanRawText(char[] text, int start, int end) {
-        for (int index = start; index < end; index++) {
-            if (text[index] == '<') {
+        int index = start;
+        while (index < end) {
+            char character = text[index++];
+            if (character == '<') {
                 matchedLength = 1;
-            } else if (matchedLength > 0) {
-                matchedLength = (text[index] | 0x20) == rawTextEnd.charAt(matchedLength) ? matchedLength + 1 : 0;
-                if (matchedLength == rawTextEnd.length()) {
-                    state = State.TAG;
-                    return index + 1;
-                }
+            } else if (matchedLength == 0 || (character | 0x20) != rawTextEnd.charAt(matchedLength)) {
+                matchedLength = 0;
+                index = chunk.findCharacter(index, '<');
+            } else if (++matchedLength == rawTextEnd.length()) {
+                state = State.TAG;
+                return index;
             }
         }
         return end;

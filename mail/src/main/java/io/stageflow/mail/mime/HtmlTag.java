@@ -1,9 +1,10 @@
 package io.stageflow.mail.mime;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.util.Arrays;
 
-/** The effect of an HTML tag on the visible text. The methods take the characters between the angle brackets. */
+/** The effect of an HTML tag on the visible text. */
 enum HtmlTag {
     BLOCK(""),
     INLINE("abbr b big cite code del em font i ins mark nobr s small span strike strong sub sup tt u wbr"),
@@ -12,13 +13,24 @@ enum HtmlTag {
     SCRIPT("script"),
     STYLE("style");
 
-    // A name is packed into a long, so that a lookup does not allocate.
-    private static final Long2ObjectOpenHashMap<HtmlTag> TAGS_BY_NAME = new Long2ObjectOpenHashMap<>(128);
+    private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long HIGH_BITS = LOW_BITS << 7;
+
+    // A hash table without collisions. A name is packed into a long.
+    private static final long[] NAMES = new long[256];
+    private static final HtmlTag[] TAGS = new HtmlTag[NAMES.length];
 
     static {
         for (HtmlTag tag : values()) {
-            Arrays.stream(tag.names.split(" "))
-                    .forEach(name -> TAGS_BY_NAME.put(packName(name.toCharArray(), 0, name.length()), tag));
+            for (String name : tag.names.split(" ", -1)) {
+                long packedName = packName(ByteSearch.readWord(Arrays.copyOf(name.getBytes(US_ASCII), Long.BYTES), 0));
+                int slot = computeSlot(packedName);
+                if (TAGS[slot] != null) {
+                    throw new IllegalStateException("name=" + name + " collides in slot=" + slot);
+                }
+                NAMES[slot] = packedName;
+                TAGS[slot] = tag;
+            }
         }
     }
 
@@ -28,59 +40,23 @@ enum HtmlTag {
         this.names = names;
     }
 
-    static HtmlTag classifyTag(char[] markup, int offset, int end) {
-        return TAGS_BY_NAME.getOrDefault(packName(markup, offset, end), BLOCK);
+    /** Classifies the name at the start of the eight little-endian {@code bytes}. */
+    static HtmlTag classifyName(long bytes) {
+        long name = packName(bytes);
+        int slot = computeSlot(name);
+        return NAMES[slot] == name ? TAGS[slot] : BLOCK;
     }
 
-    /** Returns the value of the attribute {@code name} in {@code markup[tagStart, tagEnd)}, or an empty string. */
-    static String findAttribute(String markup, int tagStart, int tagEnd, String name) {
-        int equalsIndex = findCharacter(markup, tagStart, tagEnd, '=');
-        while (equalsIndex < tagEnd) {
-            int nameEnd = equalsIndex;
-            while (nameEnd > tagStart && markup.charAt(nameEnd - 1) <= ' ') {
-                nameEnd--;
-            }
-            int start = equalsIndex + 1;
-            while (start < tagEnd && markup.charAt(start) <= ' ') {
-                start++;
-            }
-            boolean isQuoted = start < tagEnd && (markup.charAt(start) == '"' || markup.charAt(start) == '\'');
-            int end = isQuoted ? findCharacter(markup, start + 1, tagEnd, markup.charAt(start)) : start;
-            while (!isQuoted && end < tagEnd && markup.charAt(end) > ' ') {
-                end++;
-            }
-            int nameStart = nameEnd - name.length();
-            if (nameStart > tagStart && markup.charAt(nameStart - 1) <= '\'' && matchesName(markup, nameStart, name)) {
-                return markup.substring(isQuoted ? start + 1 : start, end).strip();
-            }
-            equalsIndex = findCharacter(markup, end, tagEnd, '=');
-        }
-        return "";
+    /** Returns up to seven bytes in lower case: those before the first {@code >} or character up to {@code /}. */
+    private static long packName(long bytes) {
+        long asciiBytes = bytes & ~HIGH_BITS;
+        long ends = (AsciiSplitter.markRange(asciiBytes, 0, '/') | AsciiSplitter.markRange(asciiBytes, '>', '>'))
+                & ~bytes
+                & HIGH_BITS;
+        return (bytes | (0x20 * LOW_BITS)) & ((ends ^ (ends - 1)) >>> Byte.SIZE);
     }
 
-    /** Returns the index of the first {@code character} in {@code text[start, end)}, or {@code end}. */
-    static int findCharacter(String text, int start, int end, char character) {
-        int index = text.indexOf(character, start, end);
-        return index < 0 ? end : index;
-    }
-
-    private static boolean matchesName(String markup, int start, String lowerCaseName) {
-        for (int index = 0; index < lowerCaseName.length(); index++) {
-            if ((markup.charAt(start + index) | 0x20) != lowerCaseName.charAt(index)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private static long packName(char[] markup, int offset, int end) {
-        long name = 0;
-        int start = offset < end && markup[offset] == '/' ? offset + 1 : offset;
-        for (int index = start;
-                index < Math.min(end, start + Long.BYTES) && markup[index] > '/' && markup[index] != '>';
-                index++) {
-            name = (name << Byte.SIZE) | ((markup[index] | 0x20) & 0xff);
-        }
-        return name;
+    private static int computeSlot(long name) {
+        return (int) ((name * 0x48dbac252265b1f5L) >>> 56);
     }
 }

@@ -15,7 +15,7 @@ final class WordHasher {
     private final FeatureSet features;
     private final byte[] block = new byte[AsciiSplitter.BLOCK_LENGTH + Long.BYTES];
     private final AsciiSplitter splitter = new AsciiSplitter(block, true);
-    private final int[] wordBounds = new int[AsciiSplitter.BLOCK_LENGTH + 2];
+    private final int[] wordBounds = new int[AsciiSplitter.BOUNDS_LENGTH];
     private final int[] wordHashes = new int[wordBounds.length / 2];
     private int pendingHash;
 

@@ -26,7 +26,7 @@ abstract class WordTokenizer {
     private final byte[] word = new byte[MAX_WORD_BYTES + BLOCK_LENGTH + TermBytes.PADDING_BYTES];
 
     private final AsciiSplitter splitter = new AsciiSplitter(word, false);
-    private final int[] wordBounds = new int[BLOCK_LENGTH + 2];
+    private final int[] wordBounds = new int[AsciiSplitter.BOUNDS_LENGTH];
     private int wordLength;
     private boolean isUnspaced;
     /** In an unspaced run, the offset of the second character in {@code word}, or 0 if there is only one. */

@@ -230,6 +230,14 @@ class MimeExtractorTest {
     }
 
     @Test
+    void classifiesTagsByTheirWholeNames() throws IOException {
+        assertThat(extractMessage("""
+                        Content-Type: text/html; charset=utf-8
+
+                        a<STRIKE>b</strike/>c<strikeout>d<strongest x>e<bš>f<B title='>' lang="ļ>">gļhľi""").getWords()).isEqualTo("abc d e fgļhľi");
+    }
+
+    @Test
     void walksNestedPartsWithoutClosingDelimiter() throws IOException {
         Recorder result = extractMessage(MULTIPART + """
                 --a
