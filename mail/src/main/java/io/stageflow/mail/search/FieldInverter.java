@@ -1,6 +1,7 @@
 package io.stageflow.mail.search;
 
 import io.stageflow.core.graph.DeferredBatch;
+import io.stageflow.mail.mime.ByteSearch;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
@@ -9,7 +10,9 @@ import org.apache.lucene.util.ArrayUtil;
 /**
  * Inverts one field of a batch of documents. Not thread-safe.
  *
- * <p>Each word costs one hash lookup, which finds the term and also tells whether the document already has it.
+ * <p>A small cache drops most words that the document repeats. Each other word costs one hash lookup, which finds the
+ * term and also tells whether the document already has it. Each step is a short loop without calls, so that its
+ * variables stay in registers (journal/text-scanning.md).
  */
 final class FieldInverter {
     private static final int INLINE_BYTES = 12;
@@ -20,6 +23,11 @@ final class FieldInverter {
     private static final long TAG_MASK = -LONG_TERM_BIT;
     private static final int BYTES_PER_TERM = 88;
     private static final int BYTES_PER_POSTING = 7;
+
+    private static final int RECENT_TERM_BITS = 10;
+
+    /** Fewer terms are added one by one, because each loop has a fixed cost. */
+    private static final int MIN_BATCH_TERM_COUNT = 16;
 
     /** Random, so that a sender cannot choose terms that collide. */
     private final long hashMultiplier = ThreadLocalRandom.current().nextLong() | 1;
@@ -45,11 +53,21 @@ final class FieldInverter {
     private int[] postingEnds = new int[0];
     private short[] sortedDocuments = new short[0];
 
-    /** By index in the current call of {@link #addTerms}. */
-    private int[] firstSlots = new int[0];
+    /** A direct-mapped cache of the current document's terms of up to eight bytes. A longer term stores 0. */
+    private final long[] recentTerms = new long[1 << RECENT_TERM_BITS];
 
+    private boolean hasRecentTerms;
+
+    /** The indexes of the words in the current call of {@link #addTerms} that the cache does not have. */
+    private int[] keptWords = new int[0];
+
+    // By index in keptWords. The compiler vectorizes the hashing only if it stores longs.
     private long[] heads = new long[0];
     private long[] tags = new long[0];
+    private long[] firstSlots = new long[0];
+
+    /** Indexes into {@code keptWords}. */
+    private int[] missedIndexes = new int[0];
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
     private long prefetchSum;
@@ -61,29 +79,84 @@ final class FieldInverter {
                 || postingCount + count > postings.length) {
             reserveCapacity(count);
         }
-        hashTerms(text, bounds, count);
+        if (count < MIN_BATCH_TERM_COUNT) {
+            for (int index = 0; index < count; index++) {
+                addTerm(text, bounds[2 * index], getLength(bounds, index));
+            }
+            return;
+        }
+        hasRecentTerms = true;
+        int keptCount = dropRepeats(text, bounds, count);
+        loadTerms(text, bounds, keptCount);
+        computeFirstSlots(keptCount);
+        prefetchSlots(keptCount);
+        int missCount = addFirstSlotTerms(keptCount);
+        for (int miss = 0; miss < missCount; miss++) {
+            int index = keptWords[missedIndexes[miss]];
+            addTerm(text, bounds[2 * index], getLength(bounds, index));
+        }
+    }
+
+    /** Stores the indexes of the words that are not in {@code recentTerms} in {@code keptWords}, and counts them. */
+    private int dropRepeats(byte[] text, int[] bounds, int count) {
+        long[] recent = recentTerms;
+        int[] kept = keptWords;
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            int start = bounds[2 * index];
+            int unusedBits = Byte.SIZE * (start + Long.BYTES - bounds[2 * index + 1]);
+            long longMask = unusedBits >> 31;
+            long term = (ByteSearch.readWord(text, start) << unusedBits) & ~longMask;
+            int slot = (int) ((term * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - RECENT_TERM_BITS));
+            long difference = (recent[slot] ^ term) | longMask;
+            recent[slot] = term;
+            kept[keptCount] = index;
+            keptCount += (Long.numberOfTrailingZeros(difference) - Long.SIZE) >>> 31;
+        }
+        return keptCount;
+    }
+
+    /** In this short loop the cache misses overlap. Fewer loads of the longer next loop would be in flight. */
+    private void prefetchSlots(int count) {
         long[] table = slots;
-        // In this short loop the cache misses overlap. In the next one, each mispredicted branch would wait for one.
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += table[firstSlots[index]];
+            sum += table[(int) firstSlots[index] & (table.length - 1)];
         }
         prefetchSum = sum;
+    }
+
+    /** Adds the terms that are in their first slots. Stores the others in {@code missedIndexes}, and counts them. */
+    private int addFirstSlotTerms(int count) {
+        long[] table = slots;
+        int missCount = 0;
         int newPostingCount = postingCount;
         for (int index = 0; index < count; index++) {
-            int slot = firstSlots[index];
-            long tag = tags[index];
-            if (((table[slot] ^ heads[index]) | ((table[slot + 1] & TAG_MASK) ^ tag) | (tag & LONG_TERM_BIT)) != 0) {
-                slot = findOrAddTerm(slot, heads[index], tag, text, bounds[2 * index], getLength(bounds, index));
-            }
+            int slot = (int) firstSlots[index];
             long entry = table[slot + 1];
-            long stampDifference = (entry ^ document) & STAMP_MASK;
+            long difference = (table[slot] ^ heads[index]) | ((entry ^ tags[index]) >>> 31) | (entry & LONG_TERM_BIT);
+            long isMiss = (difference | -difference) >>> 63;
+            long stampDifference = (entry ^ document) & STAMP_MASK & (isMiss - 1);
             table[slot + 1] = entry ^ stampDifference;
             postings[newPostingCount] = getTermId(entry);
-            // A branch would be mispredicted for every third word.
             newPostingCount += (int) (-stampDifference >>> 63);
+            missedIndexes[missCount] = index;
+            missCount += (int) isMiss;
         }
         postingCount = newPostingCount;
+        return missCount;
+    }
+
+    private void addTerm(byte[] text, int offset, int length) {
+        long head = TermBytes.readHead(text, offset, length);
+        long tag = createTag(text, offset, length);
+        int slot = findOrAddTerm(computeSlot(head, tag, text, offset, length), head, tag, text, offset, length);
+        long entry = slots[slot + 1];
+        long stampDifference = (entry ^ document) & STAMP_MASK;
+        slots[slot + 1] = entry ^ stampDifference;
+        postings[postingCount] = getTermId(entry);
+        // A branch would be mispredicted for every third word.
+        postingCount += (int) (-stampDifference >>> 63);
     }
 
     /** Adds a document without terms before the current one, which must get no more terms. */
@@ -103,6 +176,10 @@ final class FieldInverter {
 
     void endDocument() {
         documentStarts[++document] = postingCount;
+        if (hasRecentTerms) {
+            Arrays.fill(recentTerms, 0);
+            hasRecentTerms = false;
+        }
     }
 
     long getSizeBytes() {
@@ -168,6 +245,8 @@ final class FieldInverter {
 
     private void reserveCapacity(int count) {
         firstSlots = ArrayUtil.growNoCopy(firstSlots, count);
+        keptWords = ArrayUtil.growNoCopy(keptWords, firstSlots.length);
+        missedIndexes = ArrayUtil.growNoCopy(missedIndexes, firstSlots.length);
         heads = ArrayUtil.growNoCopy(heads, firstSlots.length);
         tags = ArrayUtil.growNoCopy(tags, firstSlots.length);
         postings = ArrayUtil.grow(postings, postingCount + count);
@@ -176,21 +255,19 @@ final class FieldInverter {
         }
     }
 
-    private void hashTerms(byte[] text, int[] bounds, int count) {
-        int mask = slots.length - 2;
+    private void loadTerms(byte[] text, int[] bounds, int count) {
         for (int index = 0; index < count; index++) {
-            int offset = bounds[2 * index];
-            int length = getLength(bounds, index);
-            long head = TermBytes.readHead(text, offset, length);
-            heads[index] = head;
-            if (length <= Long.BYTES) {
-                tags[index] = 0;
-                firstSlots[index] = computeHash(head, 0, text, offset, 0) & mask;
-            } else {
-                long tag = createTag(text, offset, length);
-                tags[index] = tag;
-                firstSlots[index] = computeHash(head, tag, text, offset, length) & mask;
-            }
+            int offset = bounds[2 * keptWords[index]];
+            int length = getLength(bounds, keptWords[index]);
+            heads[index] = TermBytes.readHead(text, offset, length);
+            tags[index] = createTag(text, offset, length);
+        }
+    }
+
+    private void computeFirstSlots(int count) {
+        long mask = slots.length - 2;
+        for (int index = 0; index < count; index++) {
+            firstSlots[index] = (hashInlineBytes(heads[index], tags[index]) >>> 40) & mask;
         }
     }
 
@@ -233,13 +310,12 @@ final class FieldInverter {
             if (oldSlots[oldSlot] != 0) {
                 long entry = oldSlots[oldSlot + 1];
                 int termId = getTermId(entry);
-                int slot = computeHash(
-                                oldSlots[oldSlot],
-                                entry & TAG_MASK,
-                                termBytes,
-                                termOffsets[termId],
-                                termOffsets[termId + 1] - termOffsets[termId])
-                        & (slots.length - 2);
+                int slot = computeSlot(
+                        oldSlots[oldSlot],
+                        entry & TAG_MASK,
+                        termBytes,
+                        termOffsets[termId],
+                        termOffsets[termId + 1] - termOffsets[termId]);
                 while (slots[slot] != 0) {
                     slot = (slot + 2) & (slots.length - 2);
                 }
@@ -254,16 +330,20 @@ final class FieldInverter {
         return Arrays.equals(termBytes, termOffsets[termId], termOffsets[termId + 1], source, offset, offset + length);
     }
 
-    private int computeHash(long head, long tag, byte[] source, int offset, int length) {
-        long hash = mixBits(head ^ Long.rotateLeft(tag * hashMultiplier, 16));
+    private int computeSlot(long head, long tag, byte[] source, int offset, int length) {
+        long hash = hashInlineBytes(head, tag);
         for (int position = INLINE_BYTES; position < length; position += Long.BYTES) {
             hash = mixBits(hash ^ TermBytes.readHead(source, offset + position, length - position));
         }
-        return (int) ((hash * 0x9e3779b97f4a7c15L) >>> 40);
+        return (int) (hash >>> 40) & (slots.length - 2);
+    }
+
+    private long hashInlineBytes(long head, long tag) {
+        return mixBits(mixBits(head) ^ tag);
     }
 
     private long mixBits(long value) {
-        return Math.multiplyHigh(value, hashMultiplier) ^ (value * hashMultiplier);
+        return (value ^ (value >>> 32)) * hashMultiplier;
     }
 
     private static long createTag(byte[] source, int offset, int length) {
