@@ -126,24 +126,29 @@ final class EntryCursor extends TermEntry {
     }
 
     private void parseEntry() {
-        int lengthAndFlag = bytes[position];
-        termLength = lengthAndFlag & 0x7f;
-        termOffset = position + 1;
-        head = TermBytes.readHead(bytes, termOffset, termLength);
-        secondHead = TermBytes.readHead(bytes, termOffset + Long.BYTES, termLength - Long.BYTES);
-        position = termOffset + termLength;
-        firstDocument = readVarint(-1);
-        lastDocument = firstDocument + readVarint(lengthAndFlag >> 7);
-        gapsLength = readVarint(lengthAndFlag >> 7);
-        gapsOffset = position;
-        position += gapsLength;
-    }
-
-    /** Reads nothing and returns 0 if {@code presenceMask} is 0. */
-    private int readVarint(int presenceMask) {
-        int varint = TermBytes.readVarint(bytes, position) & presenceMask;
-        position += varint & 7;
-        return varint >>> 3;
+        byte[] window = bytes;
+        int offset = position + 1;
+        int lengthAndFlag = window[offset - 1];
+        int length = lengthAndFlag & 0x7f;
+        termOffset = offset;
+        termLength = length;
+        head = TermBytes.readHead(window, offset, length);
+        secondHead = TermBytes.readHead(window, offset + Long.BYTES, length - Long.BYTES);
+        int first = TermBytes.readVarint(window, offset + length);
+        offset += length + (first & 7);
+        firstDocument = first >>> 3;
+        if (lengthAndFlag < 0) {
+            int span = TermBytes.readVarint(window, offset);
+            int gaps = TermBytes.readVarint(window, offset + (span & 7));
+            offset += (span & 7) + (gaps & 7);
+            lastDocument = (first >>> 3) + (span >>> 3);
+            gapsLength = gaps >>> 3;
+        } else {
+            lastDocument = first >>> 3;
+            gapsLength = 0;
+        }
+        gapsOffset = offset;
+        position = offset + gapsLength;
     }
 
     private boolean refillWindow() throws IOException {

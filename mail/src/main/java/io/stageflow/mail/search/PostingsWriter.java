@@ -67,16 +67,20 @@ final class PostingsWriter {
             seekPoints.writeLong(offset);
             nextSeekOffset = offset + SEEK_INTERVAL_BYTES;
         }
-        int gapsMask = -entry.gapsLength >> 31;
-        buffer[position] = (byte) (entry.termLength | (gapsMask & 0x80));
-        TermBytes.copyBytes(entry.bytes, entry.termOffset, buffer, position + 1, entry.termLength);
-        int shortEnd = TermBytes.writeVarint(buffer, position + 1 + entry.termLength, entry.firstDocument);
-        int gapsOffset = TermBytes.writeVarint(
-                buffer,
-                TermBytes.writeVarint(buffer, shortEnd, entry.lastDocument - entry.firstDocument),
-                entry.gapsLength);
-        TermBytes.copyBytes(entry.bytes, entry.gapsOffset, buffer, gapsOffset, entry.gapsLength);
-        position = shortEnd + ((gapsOffset + entry.gapsLength - shortEnd) & gapsMask);
+        int termLength = entry.termLength;
+        int gapsLength = entry.gapsLength;
+        int start = position;
+        TermBytes.copyBytes(entry.bytes, entry.termOffset, buffer, start + 1, termLength);
+        int end = TermBytes.writeVarint(buffer, start + 1 + termLength, entry.firstDocument);
+        if (gapsLength == 0) {
+            buffer[start] = (byte) termLength;
+        } else {
+            buffer[start] = (byte) (termLength | 0x80);
+            end = TermBytes.writeVarint(buffer, end, entry.lastDocument - entry.firstDocument);
+            end = TermBytes.writeVarint(buffer, end, gapsLength);
+            TermBytes.copyBytes(entry.bytes, entry.gapsOffset, buffer, end, gapsLength);
+        }
+        position = end + gapsLength;
         if (position >= BUFFER_BYTES) {
             flushBuffer();
         }

@@ -47,7 +47,7 @@ final class TermBytes {
      * n - 1 zero bits, a one bit and 7n bits of the value.
      */
     static int writeVarint(byte[] target, int offset, int value) {
-        int length = (38 - Integer.numberOfLeadingZeros(value | 1)) / 7;
+        int length = ((38 - Integer.numberOfLeadingZeros(value | 1)) * 37) >>> 8; // Divides by 7.
         LONG_VIEW.set(target, offset, (long) (value | (1 << (7 * length))) << (Long.SIZE - Byte.SIZE * length));
         return offset + length;
     }
