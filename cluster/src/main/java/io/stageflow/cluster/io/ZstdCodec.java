@@ -25,7 +25,12 @@ final class ZstdCodec {
     /** The search for a run reads a few bytes at this interval. */
     private static final int PROBE_INTERVAL_BYTES = 2048;
 
+    /**
+     * Set only the level. The context may belong to the zstd inside RocksDB's library, and the other setters always
+     * call zstd-jni's own version (journal/body-compression.md).
+     */
     private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(1);
+
     private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
     private byte[] buffer = {};
 
