@@ -90,6 +90,10 @@ Four nodes and MinIO, at 150 messages/s with `archive.after = 5s`: two nodes wer
 passed with 19,838 deliveries, and every node was ready at the end of the pause. Then every segment of every node was deleted. A backup read all 19,838 messages from the archive, with 1.01 requests per read,
 and `list-lost` listed none. Deleting three mailboxes erased 174 records within a minute. The nodes' own repair is loud in that state: it logs each record that it cannot restore, and does not use the archive.
 
+Three nodes with heaps of 512 MiB were offered 8,000 messages/s for 70 s and accepted 138,199, with `archive.after = 10s`. The archive fell about 20 s behind per node, caught up afterwards and
+passed `archive verify`; the history check passed too. At that age packs are small and indexes are rewritten often: 3.2 requests per 1,000 messages. The nodes uploaded 16 kB per record
+instead of 11 to 13. The cause was not examined; an update that fails, for example because a read times out, uploads its packs again.
+
 ## At 40 PB
 
 Calculated from 11 kB per stored record and 110 bytes of index.
