@@ -53,7 +53,9 @@ Cells are the mean seconds without a leader while two members are up, over the s
 
 - With as many isolations as power losses, correlated faults cost 31.5 s without demotion, and 24.6, 23.7 and 31.1 s with the three delays. Hence 10 s, although 1 s is within the noise.
 - Independent faults hardly depend on the delay. At these durations, demotion after a delay pays only if over 54% of the silent outages end in a restart.
-- What remains in the column for 10 s is mostly a restart that waits for a voter which is really out.
+- The gain grows with the first outage, while the loss is bounded by the second. With a first outage of up to an hour (100 independent schedules), 10 s
+  lowered the mean from 369 s to 13.5 s after a power loss, and from 359 s to 13.8 s after an isolation. That decides for demotion after a delay.
+- What remains in the column for 10 s includes every restart that waits for a voter which is really out.
 
 Two wrong guesses. The first comparison mixed all kinds of first outage and asserted a net gain; 500 independent schedules gave 35.0 s without demotion
 and 35.8 s with it, so the test now states the result per kind. Those runs also showed losses after a crash, which came from the harness: the return of one node
@@ -77,6 +79,12 @@ The probes that failed after the empty disk were `FETCH` commands. That fits bod
 In the second run, the nodes were cold and the hypervisor took 14% of the CPU time; 65% was accepted from 3 to 15 s after the zone stopped, before the crash.
 That was not compared with the build without demotion.
 
+On three nodes, the worse order ran as documented: a paused node was demoted after 10.1 s, a voter was killed, and the partitions waited although the first
+resumed. They served 2.2 s after `declare-lost`, and 24 mailboxes had the same UIDVALIDITY, UIDNEXT and message count.
+
 ## What remains
 
 B's message log still awaits A (WH1). With a zone down, B accepts no mail, and a cluster of three accepts none at all. The copyset repairs nothing, and A is not replaced there.
+
+One seed of an earlier form of the fault violated I5. Both holders had confirmed a release; after a wipe, a rollback and three replaced targets of one slot move,
+the record was live again. The cause in the message log's repair was not found, and no seed of the present fault shows it.
