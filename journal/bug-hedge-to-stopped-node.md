@@ -22,9 +22,6 @@ The slowest acknowledgment in each of several simulated pauses of the fifth node
 By reading, later batches go to the stopped node before the first is
 overdue, and their hedge delays include three times its age. Untried: a delay from completed appends only, which would hedge more in an overload.
 
-Since nodes [run in cycles](cycles.md), the case at 40 ms passes with five seeds, for a reason that was not traced. It is no fix: at 80 ms the p99.9
-is 315-758 ms, against 387-602 before, so the expected failure now has that round trip.
-
 **Cost.** A partner that is only late gets no copies until it answers, unless all others are as loaded. Throughput was checked only in the simulation.
 
 The real misses were not traced, so this may not be their only cause. One of those runs had 259 ms before its fault.

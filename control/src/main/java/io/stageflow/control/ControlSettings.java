@@ -162,8 +162,14 @@ public final class ControlSettings {
     /** Up to this CPU utilization, an event loop handles every event at once. journal/cycles.md. */
     public static final double MIN_CYCLE_UTILIZATION = 0.6;
 
-    /** From this CPU utilization, its cycles have the longest interval. journal/cycles.md. */
+    /** From this CPU utilization, its cycles may have the longest interval. journal/cycles.md. */
     public static final double MAX_CYCLE_UTILIZATION = 0.75;
+
+    /** Up to this utilization, with deferred work, a saving of CPU is not worth any latency. journal/cycles.md. */
+    public static final double MIN_CYCLE_TOTAL_UTILIZATION = 0.88;
+
+    /** From this utilization, with deferred work, the CPU counts as saturated. journal/cycles.md. */
+    public static final double MAX_CYCLE_TOTAL_UTILIZATION = 0.96;
 
     /** The longest interval between two cycles. An IMAP command waits for up to eight. journal/cycles.md. */
     public static final long MAX_CYCLE_NANOS = 10_000_000;

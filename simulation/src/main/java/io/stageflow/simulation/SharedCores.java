@@ -50,6 +50,8 @@ final class SharedCores implements TaskExecutor {
     /** The CPU time of the event loop and of the foreground tier since {@link #sampleStartNanos}. */
     private double sampleCpuNanos;
 
+    private double sampleBackgroundNanos;
+
     SharedCores(Simulation simulation, SimulatedProcess process, int coreCount) {
         this.simulation = simulation;
         this.process = process;
@@ -94,9 +96,14 @@ final class SharedCores implements TaskExecutor {
     private void reportUtilizationIfDue() {
         long elapsedNanos = simulation.getNanoTime() - sampleStartNanos;
         if (elapsedNanos >= LoadMonitor.CPU_SAMPLE_NANOS) {
-            process.getLoadMonitor().setCpuUtilization(Math.min(1, sampleCpuNanos / coreCount / (double) elapsedNanos));
+            double availableNanos = coreCount * (double) elapsedNanos;
+            process.getLoadMonitor()
+                    .recordCpuUtilization(
+                            Math.min(1, sampleCpuNanos / availableNanos),
+                            Math.min(1, (sampleCpuNanos + sampleBackgroundNanos) / availableNanos));
             sampleStartNanos += elapsedNanos;
             sampleCpuNanos = 0;
+            sampleBackgroundNanos = 0;
         }
     }
 
@@ -140,7 +147,11 @@ final class SharedCores implements TaskExecutor {
             for (Job job : tier.jobs()) {
                 double cpuNanos = Math.min(sliceNanos, tier.weight() * nanosPerWeight);
                 job.remainingNanos -= cpuNanos;
-                sampleCpuNanos += tier.weight() > LOW_PRIORITY_WEIGHT ? cpuNanos : 0;
+                if (tier.weight() > LOW_PRIORITY_WEIGHT) {
+                    sampleCpuNanos += cpuNanos;
+                } else {
+                    sampleBackgroundNanos += cpuNanos;
+                }
                 if (job.remainingNanos < 1) {
                     process.execute(job.completion);
                 }

@@ -166,7 +166,7 @@ public final class AdmissionController {
      * target also grows by up to half with the priority that is being refused.
      */
     private double computeTargetNanos(NodeLoad load, long blockingNanos, double deferredPressure) {
-        long sleepNanos = CYCLES_PER_REQUEST * load.getCycleNanos();
+        long sleepNanos = CYCLES_PER_REQUEST * load.cycleNanos();
         long queueDelayNanos = QUEUE_VISIT_COUNT * load.eventLoopDelayNanos()
                 + load.logDelayNanos()
                 + APPEND_INTERVAL.toNanos()

@@ -6,8 +6,8 @@ import io.stageflow.control.ControlSettings;
  * Times the cycles of one event loop, whose thread owns it. In a cycle, a loop polls its sockets, runs all tasks, and
  * writes once to each peer. Nothing wakes it until the next one.
  *
- * <p>The interval follows the node's CPU utilization. It is stable because the longest interval lowers the utilization
- * by less than the width of the ramp. journal/cycles.md.
+ * <p>A cycle trades latency for CPU, so it needs a saturated CPU, most of which goes to work that cannot be deferred.
+ * Idle time shortens the interval. journal/cycles.md.
  */
 public final class CyclePolicy {
     private long startNanos;
@@ -20,11 +20,23 @@ public final class CyclePolicy {
         suspensionEndNanos = nowNanos;
     }
 
-    /** Returns the interval between two cycles, or 0 if the loop must handle every event at once. */
-    public static long computeIntervalNanos(double cpuUtilization) {
-        double level = (cpuUtilization - ControlSettings.MIN_CYCLE_UTILIZATION)
-                / (ControlSettings.MAX_CYCLE_UTILIZATION - ControlSettings.MIN_CYCLE_UTILIZATION);
-        return (long) (Math.clamp(level, 0, 1) * ControlSettings.MAX_CYCLE_NANOS);
+    /**
+     * Returns the interval between two cycles, or 0 if the loop must handle every event at once. Only
+     * {@code totalUtilization} includes deferred work.
+     */
+    public static long computeIntervalNanos(double cpuUtilization, double totalUtilization) {
+        double level = Math.min(
+                computeLevel(
+                        cpuUtilization, ControlSettings.MIN_CYCLE_UTILIZATION, ControlSettings.MAX_CYCLE_UTILIZATION),
+                computeLevel(
+                        totalUtilization,
+                        ControlSettings.MIN_CYCLE_TOTAL_UTILIZATION,
+                        ControlSettings.MAX_CYCLE_TOTAL_UTILIZATION));
+        return (long) (level * ControlSettings.MAX_CYCLE_NANOS);
+    }
+
+    private static double computeLevel(double value, double minValue, double maxValue) {
+        return Math.clamp((value - minValue) / (maxValue - minValue), 0, 1);
     }
 
     /** Returns how long the loop sleeps before its next cycle. It does not sleep after a cycle that took longer. */

@@ -8,6 +8,7 @@ import static io.stageflow.control.ControlSettings.MIN_WINDOW_SIZE;
 import static io.stageflow.control.ControlSettings.STARVATION_DELAY_NANOS;
 import static io.stageflow.control.ControlSettings.STARVATION_HOLD_NANOS;
 
+import io.stageflow.control.batch.CyclePolicy;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Publishes one {@link NodeLoad} per tick. Owned by the event loop, except where noted. */
@@ -25,6 +26,7 @@ public final class LoadMonitor {
     private volatile long roundTripNanos;
     private long logDelayNanos;
     private double cpuUtilization;
+    private double totalUtilization;
     private double availableCores = Double.POSITIVE_INFINITY;
     private double sustainedDelayNanos;
 
@@ -33,9 +35,9 @@ public final class LoadMonitor {
         return load;
     }
 
-    /** See {@link NodeLoad#getCycleNanos}. Thread-safe. */
+    /** See {@link NodeLoad#cycleNanos}. Thread-safe. */
     public long getCycleNanos() {
-        return load.getCycleNanos();
+        return load.cycleNanos();
     }
 
     /** Whether the node does only the work that no other node can do. Thread-safe. */
@@ -79,9 +81,11 @@ public final class LoadMonitor {
                 Double.isInfinite(availableCores) ? cores : availableCores + LOAD_SMOOTHING * (cores - availableCores);
     }
 
-    /** Sets {@link NodeLoad#cpuUtilization}, once per {@link #CPU_SAMPLE_NANOS}. */
-    public void setCpuUtilization(double cpuUtilization) {
+    /** Records {@link NodeLoad#cpuUtilization}, and the same with deferred work, once per {@link #CPU_SAMPLE_NANOS}. */
+    public void recordCpuUtilization(double cpuUtilization, double totalUtilization) {
         this.cpuUtilization = cpuUtilization;
+        // Cycles lower this value, so single samples would make their interval oscillate.
+        this.totalUtilization = (this.totalUtilization + totalUtilization) / 2;
     }
 
     /**
@@ -96,6 +100,7 @@ public final class LoadMonitor {
                 ? Math.min(sustainedDelayNanos, (double) timerDelayNanos) > STARVATION_DELAY_NANOS / 2.0
                 : sustainedDelayNanos > STARVATION_DELAY_NANOS && inFlightCount <= 2 * MIN_WINDOW_SIZE;
         starvedFlag.recordTick(isStarved, 1);
+        boolean lacksCpu = starvedFlag.isSet() || isStarved();
         NodeLoad previous = load;
         load = new NodeLoad(
                 addSample(
@@ -106,7 +111,9 @@ public final class LoadMonitor {
                 subtractDeliveryRoundTrips(backlogAgeNanos),
                 memoryShare,
                 cpuUtilization,
-                starvedFlag.isSet() || isStarved());
+                lacksCpu,
+                // A starved loop is late for every event, so its batches are large without a sleep.
+                lacksCpu ? 0 : CyclePolicy.computeIntervalNanos(cpuUtilization, totalUtilization));
         return load;
     }
 

@@ -1,7 +1,5 @@
 package io.stageflow.control.load;
 
-import io.stageflow.control.batch.CyclePolicy;
-
 /**
  * How long work waits for the resources of one node. Deliberate linger and network time are not load.
  *
@@ -13,6 +11,7 @@ import io.stageflow.control.batch.CyclePolicy;
  * @param cpuUtilization the CPU time of all work but the deferred, divided by the CPU time that the node's quota, its
  *     affinity and other processes leave it
  * @param isStarved whether the node lacks the CPU even for the work that other nodes send it
+ * @param cycleNanos the interval between the cycles of the event loop, or 0 if it handles every event at once
  */
 public record NodeLoad(
         long eventLoopDelayNanos,
@@ -21,12 +20,7 @@ public record NodeLoad(
         long backlogAgeNanos,
         double memoryShare,
         double cpuUtilization,
-        boolean isStarved) {
-    public static final NodeLoad IDLE = new NodeLoad(0, 0, 0, 0, 0, 0, false);
-
-    /** Returns the interval between the cycles of the node's event loops, or 0 if they handle every event at once. */
-    public long getCycleNanos() {
-        // A starved loop is late for every event, so its batches are large without a sleep.
-        return isStarved ? 0 : CyclePolicy.computeIntervalNanos(cpuUtilization);
-    }
+        boolean isStarved,
+        long cycleNanos) {
+    public static final NodeLoad IDLE = new NodeLoad(0, 0, 0, 0, 0, 0, false, 0);
 }

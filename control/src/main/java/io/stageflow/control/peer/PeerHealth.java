@@ -262,7 +262,7 @@ public final class PeerHealth {
                 Math.max(load.eventLoopDelayNanos(), stallNanos),
                 isOverloaded.getAsBoolean() ? MIN_OVERLOADED_DELAY_NANOS : 0);
         // A node that sleeps between cycles has no slower disk or network than partners that do not.
-        long waitNanos = cpuNanos + load.getCycleNanos();
+        long waitNanos = cpuNanos + load.cycleNanos();
         long diskNanos =
                 subtractLoopWaits(getEstimate(localNodeId, Resource.SYNC).getMedianNanos(nowNanos), waitNanos);
         long networkNanos = subtractLoopWaits(

@@ -46,7 +46,7 @@ class AdmissionControllerTest {
 
     @Test
     void closesWhileTheEventLoopStaysLateWithoutRequests() {
-        NodeLoad starved = new NodeLoad(100_000_000, 0, 0, 0, 0, 0, true);
+        NodeLoad starved = new NodeLoad(100_000_000, 0, 0, 0, 0, 0, true, 0);
         IntStream.range(0, 400).forEach(_ -> controller.endTick(starved, 0, 0, 0));
         assertThat(controller.computeCutoff(0)).as("without overload").isZero();
         assertThat(controller.getWindowSize()).isEqualTo(INITIAL_WINDOW_SIZE);
@@ -111,7 +111,7 @@ class AdmissionControllerTest {
             nowNanos += 1_000_000;
             if (millis % 50 == 0) {
                 long delayNanos = 1_000_000L * admissionNanos.size() / capacityPerMilli;
-                controller.endTick(new NodeLoad(0, 0, delayNanos, 0, 0, 0, false), admissionNanos.size(), 0, 0);
+                controller.endTick(new NodeLoad(0, 0, delayNanos, 0, 0, 0, false, 0), admissionNanos.size(), 0, 0);
             }
             for (int count = 0; count < capacityPerMilli && !admissionNanos.isEmpty(); count++) {
                 controller.recordCompletion(0, nowNanos - admissionNanos.remove());

@@ -9,10 +9,15 @@ class CyclePolicyTest {
     private final CyclePolicy policy = new CyclePolicy(0);
 
     @Test
-    void intervalIsZeroAtHalfOfTheCpuAndBoundedAtAllOfIt() {
-        assertThat(CyclePolicy.computeIntervalNanos(0.5)).isZero();
-        assertThat(CyclePolicy.computeIntervalNanos(0.7)).isStrictlyBetween(0L, ControlSettings.MAX_CYCLE_NANOS);
-        assertThat(CyclePolicy.computeIntervalNanos(1)).isEqualTo(ControlSettings.MAX_CYCLE_NANOS);
+    void intervalGrowsWithTheUtilizationOfASaturatedCpu() {
+        assertThat(CyclePolicy.computeIntervalNanos(0.7, 1)).isStrictlyBetween(0L, ControlSettings.MAX_CYCLE_NANOS);
+        assertThat(CyclePolicy.computeIntervalNanos(1, 1)).isEqualTo(ControlSettings.MAX_CYCLE_NANOS);
+    }
+
+    @Test
+    void intervalIsZeroWithIdleCpuOrIfDeferredWorkCanYield() {
+        assertThat(CyclePolicy.computeIntervalNanos(0.8, 0.85)).isZero();
+        assertThat(CyclePolicy.computeIntervalNanos(0.5, 1)).isZero();
     }
 
     @Test

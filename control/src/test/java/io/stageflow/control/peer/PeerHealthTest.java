@@ -180,7 +180,7 @@ class PeerHealthTest {
             nowNanos += 200 * MILLISECOND;
             livePartnerIds.forEach(health::recordHeartbeat);
             health.updateLocalReport(
-                    new NodeLoad(cpuDelayMillis * MILLISECOND, 0, 0, 0, 0, utilization, cpuDelayMillis > 80));
+                    new NodeLoad(cpuDelayMillis * MILLISECOND, 0, 0, 0, 0, utilization, cpuDelayMillis > 80, 0));
         }
         return health.getCondition(0);
     }

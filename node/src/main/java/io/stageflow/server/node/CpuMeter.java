@@ -142,8 +142,9 @@ final class CpuMeter {
 
     private void reportUtilization(NodeEnvironment environment, double result) {
         double cores = availableCores;
+        double totalUtilization = Math.min(1, processUtilization);
         environment.getEventLoop().execute(() -> {
-            environment.getLoadMonitor().setCpuUtilization(result);
+            environment.getLoadMonitor().recordCpuUtilization(result, totalUtilization);
             environment.getLoadMonitor().recordAvailableCores(cores);
         });
     }
