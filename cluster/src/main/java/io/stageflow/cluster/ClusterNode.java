@@ -6,6 +6,7 @@ import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.delivery.DeliveryForwarder;
 import io.stageflow.cluster.delivery.UndeliveredRequest;
 import io.stageflow.cluster.io.AttemptJournal;
+import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.io.StoreMonitor;
 import io.stageflow.cluster.keyed.proto.LostItemsResponse;
@@ -88,6 +89,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     public ClusterNode(NodeEnvironment environment, ClusterMap initialMap, Graph<I> graph) {
         this.environment = environment;
         this.graph = graph;
+        environment.getLoadMonitor().setCyclesEnabled(environment.isEnabled(Mechanism.CYCLES));
         rpc = new Rpc(environment);
         membership = new MembershipService(environment, rpc, initialMap);
         rpc.setDropReportCondition(() -> membership.getMap().formatVersion() >= FormatVersions.FORMAT_2);

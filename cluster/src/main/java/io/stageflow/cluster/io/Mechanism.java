@@ -20,5 +20,10 @@ public enum Mechanism {
     /** Disabled: deliveries never linger to share a Raft operation. */
     DELIVERY_BATCHING,
     /** Disabled: deferred stages keep up under overload too. */
-    DEFERRAL
+    DEFERRAL,
+    /**
+     * Disabled: a saturated node handles every event at once. One-core nodes lose over a tenth of their peak, but
+     * answer IMAP commands about 60 ms sooner while they are saturated. See {@code journal/cycles.md}.
+     */
+    CYCLES
 }

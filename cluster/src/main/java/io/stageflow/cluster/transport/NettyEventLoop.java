@@ -21,7 +21,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     /** {@code defectHandler} receives every exception that a task throws, and must stop the node. */
     public NettyEventLoop(String threadName, LongSupplier cycleNanos, Consumer<Throwable> defectHandler) {
-        this.nettyLoop = CyclingIoLoop.create(threadName, cycleNanos);
+        this.nettyLoop = new CyclingIoLoop(threadName, cycleNanos);
         this.defectHandler = defectHandler;
     }
 

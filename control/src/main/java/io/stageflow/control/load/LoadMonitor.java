@@ -27,6 +27,7 @@ public final class LoadMonitor {
     private long logDelayNanos;
     private double cpuUtilization;
     private double totalUtilization;
+    private boolean areCyclesEnabled = true;
     private double availableCores = Double.POSITIVE_INFINITY;
     private double sustainedDelayNanos;
 
@@ -43,6 +44,10 @@ public final class LoadMonitor {
     /** Whether the node does only the work that no other node can do. Thread-safe. */
     public boolean isStarved() {
         return starvation.isStarved();
+    }
+
+    public void setCyclesEnabled(boolean areCyclesEnabled) {
+        this.areCyclesEnabled = areCyclesEnabled;
     }
 
     /** Records that a timer of a front end's own event loop ran {@code delayNanos} late. Thread-safe. */
@@ -113,7 +118,7 @@ public final class LoadMonitor {
                 cpuUtilization,
                 lacksCpu,
                 // A starved loop is late for every event, so its batches are large without a sleep.
-                lacksCpu ? 0 : CyclePolicy.computeIntervalNanos(cpuUtilization, totalUtilization));
+                lacksCpu || !areCyclesEnabled ? 0 : CyclePolicy.computeIntervalNanos(cpuUtilization, totalUtilization));
         return load;
     }
 

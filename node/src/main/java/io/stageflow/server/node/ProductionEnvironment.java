@@ -1,6 +1,9 @@
 package io.stageflow.server.node;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.DuplicateProcessException;
@@ -13,7 +16,6 @@ import io.stageflow.cluster.io.RestartRequiredException;
 import io.stageflow.cluster.io.RocksDbStore;
 import io.stageflow.cluster.io.WriteBackStore;
 import io.stageflow.cluster.membership.NodeExcludedException;
-import io.stageflow.cluster.transport.CyclingIoLoop;
 import io.stageflow.cluster.transport.NettyEventLoop;
 import io.stageflow.cluster.transport.NettyTransport;
 import io.stageflow.cluster.transport.TransportConfig;
@@ -69,7 +71,7 @@ final class ProductionEnvironment implements NodeEnvironment {
         disk.registerMetrics(metrics);
         metrics.registerGauge(
                 "event_loop_cycle_seconds",
-                "Interval between the cycles of the event loops, or 0 if they handle every event at once",
+                "Interval between the cycles of the event loop, or 0 if it handles every event at once",
                 () -> (double) loadMonitor.getCycleNanos() / 1e9);
         Supplier<NodeCredentials> credentials = settings.credentials();
         transport = new NettyTransport(
@@ -87,7 +89,8 @@ final class ProductionEnvironment implements NodeEnvironment {
         int threadCount = workers.getThreadCount() / CORES_PER_SOCKET_THREAD;
         return threadCount == 0
                 ? eventLoop.getNettyLoop()
-                : CyclingIoLoop.createGroup("transport", threadCount, loadMonitor::getCycleNanos);
+                : new MultiThreadIoEventLoopGroup(
+                        threadCount, new DefaultThreadFactory("transport"), EpollIoHandler.newFactory());
     }
 
     /** {@code exclusionHandler} runs on the event loop before a node stops because it was removed or declared lost. */

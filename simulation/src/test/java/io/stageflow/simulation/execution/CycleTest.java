@@ -1,0 +1,59 @@
+package io.stageflow.simulation.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.control.ControlSettings;
+import io.stageflow.simulation.SimulatedProcess;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Three nodes whose stateless stage takes nearly all of their CPU. */
+class CycleTest {
+    private static final int NODE_COUNT = 3;
+    private static final double CAPACITY = NODE_COUNT * 500;
+
+    @Test
+    void cyclesStartWithSaturationAndEndWithIt() {
+        LoadFixture fixture = createFixture();
+
+        fixture.runLoad(0.7 * CAPACITY, 10);
+        assertThat(getCycleNanos(fixture)).isZero();
+
+        fixture.runLoad(2 * CAPACITY, 10);
+        assertThat(getCycleNanos(fixture)).isEqualTo(ControlSettings.MAX_CYCLE_NANOS);
+
+        fixture.runLoad(0.5 * CAPACITY, 5);
+        assertThat(getCycleNanos(fixture)).isZero();
+    }
+
+    @Test
+    void workersDoNotIdleBetweenCycles() {
+        LoadFixture withCycles = createFixture();
+        LoadFixture withoutCycles = createFixture(Mechanism.CYCLES);
+
+        assertThat(measureGoodput(withCycles)).isGreaterThan(0.98 * measureGoodput(withoutCycles));
+        assertThat(getCycleNanos(withCycles)).isEqualTo(ControlSettings.MAX_CYCLE_NANOS);
+        assertThat(getCycleNanos(withoutCycles)).isZero();
+    }
+
+    private static double measureGoodput(LoadFixture fixture) {
+        fixture.runLoad(2 * CAPACITY, 12);
+        return fixture.runLoad(2 * CAPACITY, 6).goodput;
+    }
+
+    private static long getCycleNanos(LoadFixture fixture) {
+        return fixture.cluster.getMachine(0).getProcess().getLoadMonitor().getCycleNanos();
+    }
+
+    private static LoadFixture createFixture(Mechanism... disabledMechanisms) {
+        return new LoadFixture(
+                NODE_COUNT,
+                false,
+                (environment, _) -> SimulatedProcess.consumeCpu(environment, (long) (1e9 * NODE_COUNT / CAPACITY)),
+                machine -> {
+                    machine.setSharesCores(true);
+                    Stream.of(disabledMechanisms).forEach(machine::disableMechanism);
+                });
+    }
+}
