@@ -50,9 +50,6 @@ public final class DeliveryRouter {
     /** For delays that no member sees or reports: a broken path, a full outbox, or a leader without credits. */
     private static final long STALL_REFUSAL_NANOS = Duration.ofMillis(3500).toNanos();
 
-    /** A node whose event loop has stopped for longer has missed the limits of that time. */
-    private static final long MAX_TICK_AGE_NANOS = Duration.ofSeconds(1).toNanos();
-
     /** The first attempts may fail, because no relay knows a new partition's leader yet. */
     private static final int URGENT_ATTEMPTS_AFTER_SPLIT = 3;
 
@@ -115,7 +112,6 @@ public final class DeliveryRouter {
     /** The partitions whose oldest delivery is older than {@link #STALL_REPORT_NANOS}, in ascending order. */
     private List<Integer> stalledPartitionIds = List.of();
 
-    private volatile long lastTickNanos;
     private Partitioning partitioning;
     private boolean isRoundScheduled;
 
@@ -125,7 +121,6 @@ public final class DeliveryRouter {
         this.membership = membership;
         this.forwarder = forwarder;
         credits = forwarder.getCredits();
-        lastTickNanos = eventLoop.getNanoTime();
         partitioning = membership.getMap().partitioning();
         membership.addMapListener(map -> replaceSplitQueues(map.partitioning()));
         Metrics metrics = environment.getMetrics();
@@ -210,9 +205,6 @@ public final class DeliveryRouter {
      * {@code preference}. Thread-safe.
      */
     public boolean hasCredit(String key, double preference) {
-        if (eventLoop.getNanoTime() - lastTickNanos > MAX_TICK_AGE_NANOS) {
-            return false;
-        }
         return (unresponsivePartitionIds.isEmpty()
                         && credits.listLimitedPartitions().isEmpty())
                 || hasCredit(membership.getMap().findPartitionId(key), preference);
@@ -270,7 +262,6 @@ public final class DeliveryRouter {
         stalledIds.sort(null);
         stalledPartitionIds = stalledIds;
         unresponsivePartitionIds = unresponsiveIds;
-        lastTickNanos = nowNanos;
     }
 
     /** A delivery lingers for up to a round here, and normally for less than half of one at the later hops. */

@@ -132,6 +132,57 @@ class SenderAdmissionTest {
         assertThat(listAdmitted(0)).hasSize(4);
     }
 
+    @Test
+    void refusesASurgingSenderBeforeSpamUntilItsSurgeHasDecayed() {
+        recordOrdinaryMail();
+        recordMessages(GOOD, 500, 1);
+        assertThat(listAdmitted(0.4)).contains(SPAM, RELAY).doesNotContain(GOOD);
+        assertThat(listAdmitted(0.1)).contains(GOOD);
+        nowNanos += 30_000_000_000L;
+        assertThat(listAdmitted(1.5)).contains(GOOD);
+    }
+
+    @Test
+    void countsRecipientsTowardASendersSurge() {
+        recordOrdinaryMail();
+        recordMessages(GOOD, 5, 1);
+        assertThat(listAdmitted(0.4)).contains(GOOD);
+        recordMessages(GOOD, 5, 1000);
+        assertThat(listAdmitted(0.4)).doesNotContain(GOOD);
+    }
+
+    @Test
+    void keepsThePriorityOfASenderThatUsuallyHasMostOfTheMail() {
+        recordMessages(GOOD, 50_000, 1);
+        recordOrdinaryMail();
+        recordMessages(GOOD, 5000, 1);
+        assertThat(listAdmitted(1.5)).contains(GOOD);
+    }
+
+    @Test
+    void admitsLongListsOnlyWithSpareCapacityOrFromTrustedSenders() {
+        SenderAdmission.Permit good = openConnection(GOOD).orElseThrow();
+        SenderAdmission.Permit relay = openConnection(RELAY).orElseThrow();
+        assertThat(sendMessage(good) && sendMessage(relay)).isTrue();
+        assertThat(good.admitLongList()).isTrue();
+        source.setLoad(0.4);
+        assertThat(good.admitLongList()).isFalse();
+        assertThat(relay.admitLongList()).isTrue();
+    }
+
+    /** An hour's mail from 500 senders, which has ended a minute ago. */
+    private void recordOrdinaryMail() {
+        IntStream.range(0, 500).forEach(_ -> recordMessages(createUnknownAddress(), 100, 1));
+        nowNanos += 60_000_000_000L;
+    }
+
+    private void recordMessages(String address, int messageCount, int mailboxCount) {
+        source.setLoad(0);
+        SenderAdmission.Permit permit = openConnection(address).orElseThrow();
+        IntStream.range(0, messageCount).forEach(_ -> permit.recordCommit(mailboxCount));
+        permit.releaseConnection();
+    }
+
     private String createUnknownAddress() {
         return "2001:db8:1:%x::1".formatted(++unknownCount);
     }
