@@ -6,6 +6,7 @@ import io.stageflow.cluster.io.KeyValueStore.Mutation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
@@ -20,6 +21,19 @@ final class ScanCache {
     private static final int MAX_RANGE_BYTES = 32 * 1024;
     private static final int MAX_RANGES_PER_PREFIX = 8;
     private static final int RANGE_OVERHEAD_BYTES = 256;
+
+    /** The filtered prefix of a key. */
+    private record Prefix(long first, long second, long third) implements Comparable<Prefix> {
+        private static final Comparator<Prefix> ORDER = Comparator.comparingLong(Prefix::first)
+                .thenComparingLong(Prefix::second)
+                .thenComparingLong(Prefix::third);
+
+        /** Bounds the cost of keys that a client has chosen to collide. */
+        @Override
+        public int compareTo(Prefix other) {
+            return ORDER.compare(this, other);
+        }
+    }
 
     /** The entries in {@code [startKey, endKey)}. */
     static final class Range {
@@ -57,7 +71,7 @@ final class ScanCache {
     }
 
     /** The prefixes, and the ranges of each, are in the order of their last scans. */
-    private final LinkedHashMap<ByteBuffer, List<Range>> rangesByPrefix = new LinkedHashMap<>();
+    private final LinkedHashMap<Prefix, List<Range>> rangesByPrefix = new LinkedHashMap<>();
 
     private long sizeBytes;
 
@@ -110,7 +124,7 @@ final class ScanCache {
                 } else if (ranges.size() > 1) {
                     ranges.remove(index);
                 } else {
-                    rangesByPrefix.remove(wrapPrefix(range.startKey));
+                    rangesByPrefix.remove(readPrefix(range.startKey));
                 }
             }
         }
@@ -125,14 +139,15 @@ final class ScanCache {
     private void markUsed(List<Range> ranges, Range range) {
         ranges.remove(range);
         ranges.add(range);
-        rangesByPrefix.putLast(wrapPrefix(range.startKey), ranges);
+        rangesByPrefix.putLast(readPrefix(range.startKey), ranges);
     }
 
     private List<Range> listRanges(byte[] key) {
-        return key.length < FILTERED_PREFIX_BYTES ? List.of() : rangesByPrefix.getOrDefault(wrapPrefix(key), List.of());
+        return key.length < FILTERED_PREFIX_BYTES ? List.of() : rangesByPrefix.getOrDefault(readPrefix(key), List.of());
     }
 
-    private static ByteBuffer wrapPrefix(byte[] key) {
-        return ByteBuffer.wrap(key, 0, FILTERED_PREFIX_BYTES);
+    private static Prefix readPrefix(byte[] key) {
+        ByteBuffer bytes = ByteBuffer.wrap(key, 0, FILTERED_PREFIX_BYTES);
+        return new Prefix(bytes.getLong(), bytes.getLong(), bytes.getLong());
     }
 }

@@ -3,8 +3,6 @@ package io.stageflow.cluster.io;
 import io.stageflow.core.graph.OverlayTransaction;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -49,17 +47,13 @@ public final class WriteBackStore implements KeyValueStore {
     /** The entries of the running write-back, which are older than {@link #dirtyEntries}. */
     private NavigableMap<byte[], byte @Nullable []> outgoingEntries = new TreeMap<>(Arrays::compareUnsigned);
 
-    /** The current values of the keys that were read, least recently used first. A null value is an absent key. */
-    private final Object2ObjectLinkedOpenCustomHashMap<byte[], Mutation> cachedEntries =
-            new Object2ObjectLinkedOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
-
+    private final EntryCache entryCache = new EntryCache();
     private final ScanCache scanCache = new ScanCache();
     private boolean isWriteBackScheduled;
 
     /** Includes {@link #outgoingEntries}. */
     private long dirtyBytes;
 
-    private long cachedBytes;
     private long changeCount;
 
     public WriteBackStore(KeyValueStore target, long memoryBytes) {
@@ -95,9 +89,9 @@ public final class WriteBackStore implements KeyValueStore {
     public byte @Nullable [] get(byte[] entryKey) {
         long startChangeCount;
         synchronized (this) {
-            Mutation cached = cachedEntries.getAndMoveToLast(entryKey);
+            EntryCache.Entry cached = entryCache.findEntry(entryKey);
             if (cached != null) {
-                return cached.value();
+                return cached.getValue();
             }
             if (dirtyEntries.containsKey(entryKey)) {
                 return dirtyEntries.get(entryKey);
@@ -115,7 +109,8 @@ public final class WriteBackStore implements KeyValueStore {
         byte[] value = target.get(entryKey);
         synchronized (this) {
             if (changeCount == startChangeCount) {
-                cacheEntry(new Mutation(entryKey, value));
+                entryCache.addEntry(entryKey, value);
+                evictEntries();
             }
         }
         return value;
@@ -205,9 +200,7 @@ public final class WriteBackStore implements KeyValueStore {
             dirtyEntries.put(mutation.key(), mutation.value());
             dirtyBytes += computeSizeBytes(mutation);
             scanCache.applyMutation(mutation);
-            if (cachedEntries.containsKey(mutation.key())) {
-                cacheEntry(mutation);
-            }
+            entryCache.applyMutation(mutation);
         }
         evictEntries();
     }
@@ -218,8 +211,7 @@ public final class WriteBackStore implements KeyValueStore {
             synchronized (this) {
                 writeBack();
                 changeCount++;
-                cachedEntries.clear();
-                cachedBytes = 0;
+                entryCache.evictEntries(0);
                 scanCache.evictRanges(0);
                 target.deleteRange(startKey, endKey);
             }
@@ -252,19 +244,11 @@ public final class WriteBackStore implements KeyValueStore {
         target.flush();
     }
 
-    private void cacheEntry(Mutation entry) {
-        Mutation replaced = cachedEntries.put(entry.key(), entry);
-        cachedBytes += computeSizeBytes(entry) - (replaced == null ? 0 : computeSizeBytes(replaced));
-        evictEntries();
-    }
-
     /** During a stall of the target, dirty entries take the memory of the cached ones. */
     private void evictEntries() {
         long availableBytes = Math.max(0, memoryBytes - Math.max(maxDirtyBytes, dirtyBytes));
         scanCache.evictRanges(availableBytes / 4);
-        while (cachedBytes > availableBytes - scanCache.getSizeBytes()) {
-            cachedBytes -= computeSizeBytes(cachedEntries.removeFirst());
-        }
+        entryCache.evictEntries(availableBytes - scanCache.getSizeBytes());
     }
 
     private synchronized boolean isDirty(byte[] startKey, byte[] endKey) {
