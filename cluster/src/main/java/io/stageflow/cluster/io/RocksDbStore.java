@@ -232,14 +232,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
     @Override
     public void write(List<Mutation> batch) {
-        try (WriteBatch writeBatch = new WriteBatch()) {
-            for (Mutation mutation : batch) {
-                if (mutation.value() == null) {
-                    writeBatch.delete(mutation.key());
-                } else {
-                    writeBatch.put(mutation.key(), mutation.value());
-                }
-            }
+        try (WriteBatch writeBatch = new WriteBatch(WriteBatchCodec.encodeBatch(batch))) {
             database.write(writeOptions, writeBatch);
         } catch (RocksDBException exception) {
             throw convertFailure(exception);
