@@ -1,6 +1,7 @@
 package io.stageflow.cluster.partition;
 
 import com.google.protobuf.ByteString;
+import io.stageflow.cluster.graph.proto.ForwardedRecord;
 import io.stageflow.cluster.graph.proto.GraphItem;
 import io.stageflow.cluster.graph.proto.ItemKind;
 import io.stageflow.cluster.graph.proto.ItemLineage;
@@ -19,6 +20,7 @@ import io.stageflow.cluster.keyed.proto.ItemIds;
 import io.stageflow.cluster.keyed.proto.KeyedCommand;
 import io.stageflow.cluster.keyed.proto.KeyedQuery;
 import io.stageflow.cluster.keyed.proto.StageVersion;
+import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.BodyShares;
 import io.stageflow.cluster.membership.FormatVersions;
@@ -28,13 +30,10 @@ import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.metrics.Metrics;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
@@ -70,34 +69,39 @@ final class ItemApplier {
      * queues follow the batch's own in the graph, so rejections cannot form a cycle. No queue drains during a replay.
      */
     static boolean canApply(StageTransaction transaction, DeliveryBatch batch) {
-        Set<String> stageNames = new HashSet<>();
-        Set<String> laterStageNames = new HashSet<>();
-        Set<ItemPosition> queues = new HashSet<>();
-        BiConsumer<List<String>, RoutedItems> collector = (keys, routed) -> {
-            laterStageNames.addAll(routed.getLaterStageNamesList());
-            for (GraphItem item : routed.getItemsList()) {
-                if (item.getPosition().getKind() == ItemKind.KEYED_INPUT) {
-                    for (String key : keys) {
-                        if (keepsKey(item, key)) {
-                            stageNames.add(item.getPosition().getVertexName());
-                        } else {
-                            queues.add(item.getPosition());
-                        }
-                    }
+        boolean isReplay = batch.getReplayId() != 0;
+        for (StreamDeliveries stream : batch.getStreamsList()) {
+            for (DeliveryRecord record : stream.getRecordsList()) {
+                if (!canApplyItems(transaction, record.getKeysList(), record.getItems(), isReplay)) {
+                    return false;
                 }
             }
-        };
-        batch.getStreamsList()
-                .forEach(stream -> stream.getRecordsList()
-                        .forEach(record -> collector.accept(record.getKeysList(), record.getItems())));
-        batch.getForwarded()
-                .getRecordsList()
-                .forEach(record -> collector.accept(List.of(record.getKey()), record.getItems()));
-        stageNames.forEach(stageName -> queues.add(createOutputPosition(stageName)));
-        return stageNames.stream().allMatch(transaction::hasStage)
-                && hasLaterStages(transaction, laterStageNames)
-                && (batch.getReplayId() != 0
-                        || queues.stream().noneMatch(queue -> OutboxTable.isFull(transaction.partition, queue)));
+        }
+        for (ForwardedRecord record : batch.getForwarded().getRecordsList()) {
+            if (!canApplyItems(transaction, List.of(record.getKey()), record.getItems(), isReplay)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean canApplyItems(
+            StageTransaction transaction, List<String> keys, RoutedItems routed, boolean isReplay) {
+        for (GraphItem item : routed.getItemsList()) {
+            if (item.getPosition().getKind() != ItemKind.KEYED_INPUT) {
+                continue;
+            }
+            String stageName = item.getPosition().getVertexName();
+            for (String key : keys) {
+                boolean hasRoom = keepsKey(item, key)
+                        ? transaction.hasStage(stageName) && (isReplay || !transaction.isOutputQueueFull(stageName))
+                        : isReplay || !OutboxTable.isFull(transaction.partition, item.getPosition());
+                if (!hasRoom) {
+                    return false;
+                }
+            }
+        }
+        return hasLaterStages(transaction, routed.getLaterStageNamesList());
     }
 
     void applyRecord(StageTransaction transaction, StreamKey stream, DeliveryRecord record) {
@@ -197,7 +201,7 @@ final class ItemApplier {
             return result;
         }
         if (!state.emittedItems.isEmpty()
-                && (OutboxTable.isFull(transaction.partition, createOutputPosition(stageName))
+                && (transaction.isOutputQueueFull(stageName)
                         || !hasLaterStages(transaction, command.getLaterStageNamesList()))) {
             return CommandResult.getDefaultInstance();
         }
@@ -316,8 +320,7 @@ final class ItemApplier {
 
     private void addToOutbox(StageTransaction transaction, PendingItem pending) {
         int targetPartitionId = partitioner.applyAsInt(pending.getItem().getKey());
-        OutboxTable.addItem(transaction.partition, pending, targetPartitionId);
-        transaction.forwardedCount++;
+        transaction.addToOutbox(pending, targetPartitionId);
         transaction.partition.addEffect(() -> outboxListener.onItemAdded(
                 transaction.partitionId, pending.getItem().getPosition(), targetPartitionId));
     }
@@ -328,6 +331,7 @@ final class ItemApplier {
 
     private static boolean hasLaterStages(StageTransaction transaction, Collection<String> stageNames) {
         return transaction.formatVersion < FormatVersions.FORMAT_2
+                || stageNames.isEmpty()
                 || stageNames.stream().allMatch(transaction::hasStage);
     }
 

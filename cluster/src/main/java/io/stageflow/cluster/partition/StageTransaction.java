@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.graph.proto.GraphItem;
+import io.stageflow.cluster.graph.proto.PendingItem;
 import io.stageflow.cluster.keyed.proto.GraphVersion;
 import io.stageflow.cluster.keyed.proto.Release;
 import io.stageflow.cluster.keyed.proto.StageVersion;
@@ -17,7 +18,9 @@ import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.OverlayTransaction;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,9 @@ final class StageTransaction {
 
     private final StoredOutputs.Builder outputs = StoredOutputs.newBuilder();
 
+    /** By stage name, since the last change of the outbox. */
+    private final Map<String, Boolean> fullOutputQueues = new HashMap<>();
+
     private final long replayCount;
     private long lastOutputSequence;
 
@@ -56,6 +62,18 @@ final class StageTransaction {
     /** Whether the partition has switched to a graph with the keyed stage {@code stageName}. */
     boolean hasStage(String stageName) {
         return StageVersions.findStage(version, stageName).getNumber() != 0;
+    }
+
+    /** Whether the queue of the items that the keyed stage {@code stageName} emits is full. */
+    boolean isOutputQueueFull(String stageName) {
+        return fullOutputQueues.computeIfAbsent(
+                stageName, _ -> OutboxTable.isFull(partition, ItemApplier.createOutputPosition(stageName)));
+    }
+
+    void addToOutbox(PendingItem pending, int targetPartitionId) {
+        OutboxTable.addItem(partition, pending, targetPartitionId);
+        forwardedCount++;
+        fullOutputQueues.clear();
     }
 
     KeyState openState(String stageName, String key) {
