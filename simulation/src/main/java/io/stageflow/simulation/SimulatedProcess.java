@@ -86,7 +86,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
             simulation.schedule(METER_INTERVAL, () -> {
                 isMeterScheduled = false;
                 if (!isPaused) {
-                    loadMonitor.starvation.evaluate(getNanoTime());
+                    loadMonitor.starvation.recordQuota(getNanoTime(), machine.coreCount / machine.cpuSlowdown);
                 }
                 reportAvailableCores();
             });

@@ -48,6 +48,8 @@ public final class DurableSource {
 
     static final double ORDINARY_PRIORITY = 1;
 
+    private static final int STARVED_TICK_FACTOR = 3;
+
     private final ExecutionContext context;
     private final AdmissionWindow window;
     private final BodyMemory memory;
@@ -119,8 +121,9 @@ public final class DurableSource {
     /** Starts the ticks. Their intervals are random, because a fixed one can lock onto the period of a CPU quota. */
     public void start(DeferredRunner deferredRunner, Takeovers takeovers) {
         EventLoop eventLoop = context.environment().getEventLoop();
-        long intervalNanos = ControlSettings.LOAD_TICK_NANOS / 2
-                + context.environment().getRandom().nextLong(ControlSettings.LOAD_TICK_NANOS);
+        // Each tick of a starved node is a wake-up with cold caches, and it admits nothing.
+        long meanNanos = (isCpuStarved() ? STARVED_TICK_FACTOR : 1) * ControlSettings.LOAD_TICK_NANOS;
+        long intervalNanos = meanNanos / 2 + context.environment().getRandom().nextLong(meanNanos);
         long dueNanos = eventLoop.getNanoTime() + intervalNanos;
         eventLoop.schedule(intervalNanos, () -> {
             endTick(eventLoop.measureDelayNanos(dueNanos), deferredRunner.getAdmissionPressure(), takeovers);

@@ -30,8 +30,9 @@ final class AttemptRegistry {
     /** The sequence of an attempt that runs many records at once. */
     static final long ALL_SEQUENCES = 0;
 
-    private static final RpcMethod<AttemptExchange, AttemptExchange> EXCHANGE =
-            new RpcMethod<>(82, "exchange-attempts", AttemptExchange.parser(), AttemptExchange.parser());
+    private static final RpcMethod<AttemptExchange, AttemptExchange> EXCHANGE = new RpcMethod<>(
+                    82, "exchange-attempts", AttemptExchange.parser(), AttemptExchange.parser())
+            .asReplaceable();
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** After this time, a pass of another holder counts as stuck. */

@@ -19,8 +19,11 @@ public final class StarvationDetector {
     /** Two heartbeat intervals. */
     private static final long MAX_TICK_GAP_NANOS = 400_000_000;
 
-    /** The cause must hold at two evaluations that are this far apart. */
-    private static final long ONSET_NANOS = 150_000_000;
+    /** A measured shortage must last this long. A busy host takes a node's CPU for shorter times. */
+    private static final long ONSET_NANOS = 550_000_000;
+
+    /** A CPU quota alone delays an event loop by a few of its periods. */
+    private static final long BEHIND_DELAY_NANOS = 300_000_000;
 
     /** A measurement that is skewed by a burst of CPU time does not end starvation. */
     private static final long RECOVERY_NANOS = 1_000_000_000;
@@ -90,7 +93,7 @@ public final class StarvationDetector {
 
     /** Whether the event loop is later than a small CPU quota alone makes it. */
     public synchronized boolean isLoopBehind(long nowNanos) {
-        return loopDelayNanos > MAX_TICK_GAP_NANOS / 2 || nowNanos - lastTickNanos > MAX_TICK_GAP_NANOS;
+        return loopDelayNanos > BEHIND_DELAY_NANOS || nowNanos - lastTickNanos > MAX_TICK_GAP_NANOS;
     }
 
     public synchronized void evaluate(long nowNanos) {

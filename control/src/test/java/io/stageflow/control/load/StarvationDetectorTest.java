@@ -13,17 +13,25 @@ class StarvationDetectorTest {
     private long nowNanos;
 
     @Test
-    void detectsStarvationWithinASecondWhileTheEventLoopRunsNoTimer() {
+    void detectsAQuotaAtOnceWhileTheEventLoopRunsNoTimer() {
         detector.recordCpu(1, 1);
         runTicks(5, 0);
 
-        detector.recordCpu(0.1, 1);
-        for (int pollCount = 0; pollCount < 4; pollCount++) {
-            nowNanos += TICK_NANOS;
-            detector.evaluate(nowNanos);
-        }
-
+        detector.recordQuota(nowNanos + TICK_NANOS, 0.1);
+        assertThat(detector.isStarved()).isFalse();
+        detector.recordQuota(nowNanos + 3 * TICK_NANOS, 0.1);
         assertThat(detector.isStarved()).isTrue();
+    }
+
+    @Test
+    void detectsAMeasuredShortageThatLasts() {
+        runTicks(5, 0);
+        detector.recordCpu(0.1, 1);
+
+        for (int pollCount = 1; pollCount <= 6; pollCount++) {
+            detector.evaluate(nowNanos + pollCount * TICK_NANOS);
+            assertThat(detector.isStarved()).isEqualTo(pollCount == 6);
+        }
     }
 
     @Test
@@ -45,7 +53,7 @@ class StarvationDetectorTest {
     @Test
     void lastsWithoutTheDelayUntilTheCpuIsBack() {
         detector.recordCpu(0.1, 0.9);
-        runTicks(2, LATE_NANOS);
+        runTicks(4, LATE_NANOS);
 
         assertThat(runTicks(500, 0)).isTrue();
         detector.recordCpu(1, 1);
@@ -55,7 +63,7 @@ class StarvationDetectorTest {
     @Test
     void endsWhenTheRemainingWorkLeavesSpareCpu() {
         detector.recordCpu(0.1, 0.2);
-        runTicks(2, LATE_NANOS);
+        runTicks(4, LATE_NANOS);
         detector.setBacklogged(true);
 
         assertThat(runTicks(100, 0)).isTrue();

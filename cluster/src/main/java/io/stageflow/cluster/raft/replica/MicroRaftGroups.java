@@ -58,6 +58,7 @@ public final class MicroRaftGroups implements RaftGroups {
     private final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
     private List<Integer> partnerIds = List.of();
     private List<Integer> sourceGroupIds = List.of();
+    private long tickCount;
 
     public MicroRaftGroups(
             NodeEnvironment environment,
@@ -300,6 +301,13 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     private void onTick() {
+        // A starved node that only follows has little to decide.
+        if (++tickCount % 2 == 0
+                && context.health.isStarved(context.nodeId)
+                && replicas.values().stream()
+                        .allMatch(replica -> replica.getLeaderId() != null && replica.getLeadership() == null)) {
+            return;
+        }
         balancer.onTick();
         if (replicas.values().removeIf(Replica::isRemoved)) {
             updateMap(context.membership.getMap());
