@@ -72,6 +72,7 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     private boolean hasUnreadableBlock;
     private int readFailureInterval;
     private long readCount;
+    private long flushCount;
 
     /** A flush takes the time of a sync of {@code disk}, and fails when that fails or {@code disk} is full. */
     public SimulatedKeyValueStore(SimulatedDisk disk) {
@@ -116,6 +117,12 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
         hasFailed = !disk.attemptSync();
         checkWriteStatus();
         undoLog.clear();
+        flushCount++;
+    }
+
+    @Override
+    public long getFlushCount() {
+        return flushCount;
     }
 
     @Override

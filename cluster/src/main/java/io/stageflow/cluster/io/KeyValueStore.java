@@ -49,4 +49,7 @@ public interface KeyValueStore extends KeyValueReader {
 
     /** Blocks until all earlier batches are durable. */
     void flush();
+
+    /** Returns how many calls of {@link #flush} have succeeded. */
+    long getFlushCount();
 }

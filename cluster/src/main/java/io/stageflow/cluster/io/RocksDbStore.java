@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -83,6 +84,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     final RocksDB database;
     private final View currentView;
     private final AtomicBoolean isFailureLogged = new AtomicBoolean();
+    private final AtomicLong flushCount = new AtomicLong();
     private volatile boolean requiresRestart;
 
     private RocksDbStore(Path directory, long memoryBytes, Duration erasurePeriod) throws RocksDBException {
@@ -262,9 +264,15 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                 database.put(writeOptions, FORMAT_VERSION_KEY, FORMAT_VERSION);
             }
             database.flush(flushOptions);
+            flushCount.incrementAndGet();
         } catch (RocksDBException exception) {
             throw convertFailure(exception);
         }
+    }
+
+    @Override
+    public long getFlushCount() {
+        return flushCount.get();
     }
 
     /** Frees the native resources. No other thread may use the store during or after this call. */

@@ -244,6 +244,11 @@ public final class WriteBackStore implements KeyValueStore {
         target.flush();
     }
 
+    @Override
+    public long getFlushCount() {
+        return target.getFlushCount();
+    }
+
     /** During a stall of the target, dirty entries take the memory of the cached ones. */
     private void evictEntries() {
         long availableBytes = Math.max(0, memoryBytes - Math.max(maxDirtyBytes, dirtyBytes));

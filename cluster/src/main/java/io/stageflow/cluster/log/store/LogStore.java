@@ -30,8 +30,6 @@ import org.slf4j.LoggerFactory;
 public final class LogStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
     private static final int MAX_COMMIT_SIZE_BYTES = 2 << 20;
-    /** Bounds the segment bytes that the next start must index again. */
-    private static final int INDEX_FLUSH_INTERVAL_BYTES = 256 << 20;
 
     private static final int MAX_RECENT_BATCH_BYTES = 16 << 20;
 
@@ -44,6 +42,7 @@ public final class LogStore {
     private final NodeEnvironment environment;
     private final SegmentFiles segments;
     private final LogIndex index;
+    private final IndexFlushSchedule flushSchedule;
     private final DiskReserve reserve;
     private final SparseSegments sparseSegments;
     private final TaskExecutor writeExecutor;
@@ -62,7 +61,6 @@ public final class LogStore {
     private CompletableFuture<Void> lastEntryDurable = CompletableFuture.completedFuture(null);
     private long pendingBytes;
     private long writtenBytes;
-    private long unflushedBytes;
     private long syncCount;
     private boolean isCommitting;
     private long freeBytes = Long.MAX_VALUE;
@@ -76,6 +74,7 @@ public final class LogStore {
         index = new LogIndex(
                 environment.getKeyValueStore(),
                 Math.min(MAX_RECENT_BATCH_BYTES, MemoryShare.MESSAGE_LOG.getBytes(environment) / 4));
+        flushSchedule = new IndexFlushSchedule(environment.getKeyValueStore());
         reserve = new DiskReserve(environment.getDisk(), environment.getMemoryBudgetBytes());
         sparseSegments = new SparseSegments(segments, index, reserve);
         writeExecutor = environment.createBlockingExecutor("log-write", 1);
@@ -288,7 +287,7 @@ public final class LogStore {
         if (!pendingEntries.isEmpty()) {
             environment.getEventLoop().suspendCycles();
         }
-        unflushedBytes += startBytes - pendingBytes;
+        long groupSizeBytes = startBytes - pendingBytes;
         group.forEach(pending -> pending.entry().records().forEach(record -> writtenBytes += record.length));
         syncCount++;
         Futures.handleResult(
@@ -297,7 +296,7 @@ public final class LogStore {
                 _ -> {
                     commitEntries();
                     group.forEach(pending -> pending.durable().complete(null));
-                    flushIndexIfDue();
+                    flushIndexIfDue(groupSizeBytes);
                 },
                 failure -> {
                     if (remainingFailureChecks == 0) {
@@ -336,9 +335,8 @@ public final class LogStore {
         environment.getEventLoop().schedule(SPACE_CHECK_INTERVAL.toNanos(), this::checkFreeSpace);
     }
 
-    private void flushIndexIfDue() {
-        if (unflushedBytes >= INDEX_FLUSH_INTERVAL_BYTES) {
-            unflushedBytes = 0;
+    private void flushIndexIfDue(long indexedBytes) {
+        if (flushSchedule.addIndexedBytes(indexedBytes)) {
             Futures.handleResult(
                     environment,
                     readExecutor.submit(Priority.REPAIR, () -> {
