@@ -40,7 +40,7 @@ enum HtmlTag {
         this.names = names;
     }
 
-    /** Classifies the name at the start of the eight little-endian {@code bytes}. */
+    /** Classifies the name at the start of the eight little-endian ASCII {@code bytes}. */
     static HtmlTag classifyName(long bytes) {
         long name = packName(bytes);
         int slot = computeSlot(name);
@@ -49,10 +49,7 @@ enum HtmlTag {
 
     /** Returns up to seven bytes in lower case: those before the first {@code >} or character up to {@code /}. */
     private static long packName(long bytes) {
-        long asciiBytes = bytes & ~HIGH_BITS;
-        long ends = (AsciiSplitter.markRange(asciiBytes, 0, '/') | AsciiSplitter.markRange(asciiBytes, '>', '>'))
-                & ~bytes
-                & HIGH_BITS;
+        long ends = ~((bytes + (0x80 - '0') * LOW_BITS) & ((bytes ^ ('>' * LOW_BITS)) + ~HIGH_BITS)) & HIGH_BITS;
         return (bytes | (0x20 * LOW_BITS)) & ((ends ^ (ends - 1)) >>> Byte.SIZE);
     }
 

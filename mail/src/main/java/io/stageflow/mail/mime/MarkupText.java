@@ -6,7 +6,7 @@ import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
 
 /**
- * A piece of HTML, with a copy of one byte per character that is searched eight characters at a time. Most searches end
+ * A piece of HTML, with a copy of one ASCII byte per character that is searched eight characters at a time. Most searches end
  * within 30 characters, where {@code String.indexOf} is slower (journal/text-scanning.md). Not thread-safe.
  */
 final class MarkupText {
@@ -15,7 +15,7 @@ final class MarkupText {
 
     private final byte[] bytes;
     private final ByteBuffer bytesView;
-    private final CharsetEncoder encoder = StandardCharsets.ISO_8859_1.newEncoder();
+    private final CharsetEncoder encoder = StandardCharsets.US_ASCII.newEncoder();
     private char[] text = {};
     private int end;
 
@@ -32,7 +32,7 @@ final class MarkupText {
             encoder.encode(CharBuffer.wrap(text, index, end - index), bytesView.position(index), false);
             index = bytesView.position();
             for (int runEnd = Math.min(end, index + SCALAR_RUN_LENGTH); index < runEnd; index++) {
-                bytes[index] = (byte) Math.min(text[index], 0xff);
+                bytes[index] = (byte) Math.min(text[index], 0x7f);
             }
         }
         // These sentinels end a tag name and every search for two characters.

@@ -30,12 +30,13 @@ final class EmbeddedNumbers {
      */
     static int findAll(byte[] text, int[] bounds, int wordCount, int[] numberBounds) {
         int end = wordCount == 0 ? 0 : bounds[2 * wordCount - 1];
+        if (!hasMarks(text, bounds[0] + 1, end)) {
+            return 0;
+        }
         int boundCount = 0;
         int bound = 0;
         for (int offset = bounds[0] + 1; offset < end; offset += Long.BYTES) {
-            long previous = ByteSearch.readWord(text, offset - 1);
-            long digits = AsciiSplitter.markRange(ByteSearch.readWord(text, offset) & (0x7f * LOW_BITS), '0', '9');
-            long marks = (previous | (previous >>> 1)) & (digits >>> 1) & LETTER_BITS;
+            long marks = markStarts(text, offset);
             for (; marks != 0; marks &= marks - 1) {
                 int index = offset + Long.numberOfTrailingZeros(marks) / Byte.SIZE;
                 if (index >= end) {
@@ -51,5 +52,21 @@ final class EmbeddedNumbers {
             }
         }
         return boundCount / 2;
+    }
+
+    /** Most blocks of prose have no mark, and the compiler vectorizes this loop. */
+    private static boolean hasMarks(byte[] text, int start, int end) {
+        long marks = 0;
+        for (int index = 0; index < (end - start + 7) >> 3; index++) {
+            marks |= markStarts(text, start + Long.BYTES * index);
+        }
+        return marks != 0;
+    }
+
+    /** Marks each of the eight bytes at {@code offset} that is a digit after a letter, and a few others. */
+    private static long markStarts(byte[] text, int offset) {
+        long previous = ByteSearch.readWord(text, offset - 1);
+        long digits = AsciiSplitter.markRange(ByteSearch.readWord(text, offset) & (0x7f * LOW_BITS), '0', '9');
+        return (previous | (previous >>> 1)) & (digits >>> 1) & LETTER_BITS;
     }
 }
