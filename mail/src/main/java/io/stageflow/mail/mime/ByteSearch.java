@@ -58,12 +58,15 @@ public final class ByteSearch {
         return index;
     }
 
-    /** Returns the index of the first of two values in ASCII {@code bytes}. One must occur, with seven more bytes after it. */
+    /**
+     * Returns the index of the first of two values in ASCII {@code bytes}. One must occur, with seven more bytes after
+     * it.
+     */
     static int findEitherByte(byte[] bytes, int start, char first, char second) {
         for (int index = start; ; index += Long.BYTES) {
             long word = readWord(bytes, index);
-            long matches = (((word ^ (LOW_BITS * first)) - LOW_BITS) | ((word ^ (LOW_BITS * second)) - LOW_BITS))
-                    & HIGH_BITS;
+            long matches =
+                    (((word ^ (LOW_BITS * first)) - LOW_BITS) | ((word ^ (LOW_BITS * second)) - LOW_BITS)) & HIGH_BITS;
             if (matches != 0) {
                 return index + (Long.numberOfTrailingZeros(matches) >>> 3);
             }

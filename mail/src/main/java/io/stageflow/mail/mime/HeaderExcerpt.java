@@ -1,19 +1,16 @@
 package io.stageflow.mail.mime;
 
-import io.stageflow.core.graph.Body;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.util.Objects;
+import java.util.Arrays;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The header fields that clients list messages by, exactly as they were sent, followed by the header's empty line. The
- * mailbox stores them, so that a list reads no body (journal/header-excerpts.md).
+ * mailbox stores them, so that a list reads no body (journal/header-excerpts.md). An instance collects them from one
+ * message.
  */
-public final class HeaderExcerpt {
+public final class HeaderExcerpt implements MimeHandler {
     public static final int MAX_SIZE_BYTES = 1024;
 
     /** In lower case. */
@@ -22,33 +19,41 @@ public final class HeaderExcerpt {
                     Stream.of("content-type", "references", "priority", "x-priority", "newsgroups"))
             .collect(Collectors.toUnmodifiableSet());
 
-    private static final int MAX_HEADER_BYTES = 32 * 1024;
-    private static final byte[] NO_EXCERPT = {};
+    private final byte[] bytes = new byte[MAX_SIZE_BYTES];
 
-    private HeaderExcerpt() {}
+    /** Above {@link #MAX_SIZE_BYTES} after a field that did not fit. */
+    private long length;
 
-    /**
-     * Returns no bytes if the header is too large, or no content follows it. Blocks unless {@code body} is in memory.
-     */
-    public static byte[] extractFields(Body body) throws IOException {
-        byte[] bytes = Objects.requireNonNullElseGet(
-                body.getBytesIfInMemory(),
-                () -> body.readRange(0, MAX_HEADER_BYTES)
-                        .exceptionally(_ -> NO_EXCERPT)
-                        .join());
-        ByteArrayOutputStream excerpt = new ByteArrayOutputStream(MAX_SIZE_BYTES / 2);
-        AtomicBoolean isComplete = new AtomicBoolean();
-        HeaderParser.locateFields(Body.wrap(bytes), 0, MAX_HEADER_BYTES, (name, start, end) -> {
-            if (name == null || !(name.isEmpty() || FIELD_NAMES.contains(name))) {
-                return true;
+    private boolean isComplete;
+
+    @Override
+    public void onHeader(HeaderField field) {
+        if (field.isTopLevel() && FIELD_NAMES.contains(field.getName())) {
+            if (field.followsByteOrderMark()) {
+                appendBytes(HeaderParser.BYTE_ORDER_MARK);
             }
-            if (excerpt.size() + end - start > MAX_SIZE_BYTES) {
-                return false;
+            if (length + field.getRawLength() <= MAX_SIZE_BYTES) {
+                field.copyRawBytes(bytes, (int) length);
             }
-            excerpt.write(bytes, (int) start, (int) (end - start));
-            isComplete.set(name.isEmpty() && end < bytes.length);
-            return !name.isEmpty();
-        });
-        return isComplete.get() ? excerpt.toByteArray() : NO_EXCERPT;
+            length += field.getRawLength();
+        }
+    }
+
+    @Override
+    public void startBody(boolean followsCarriageReturn) {
+        appendBytes(followsCarriageReturn ? new byte[] {'\r', '\n'} : new byte[] {'\n'});
+        isComplete = length <= MAX_SIZE_BYTES;
+    }
+
+    /** Returns no bytes if the fields are too large, or no content follows the header. */
+    public byte[] toByteArray() {
+        return Arrays.copyOf(bytes, isComplete ? (int) length : 0);
+    }
+
+    private void appendBytes(byte[] source) {
+        if (length + source.length <= MAX_SIZE_BYTES) {
+            System.arraycopy(source, 0, bytes, (int) length, source.length);
+        }
+        length += source.length;
     }
 }

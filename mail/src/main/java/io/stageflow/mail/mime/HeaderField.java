@@ -10,14 +10,23 @@ public final class HeaderField {
     private final int valueStart;
     private final int valueEnd;
     private final boolean isTopLevel;
+    private final boolean followsByteOrderMark;
 
-    HeaderField(String name, byte[] bytes, int nameStart, int valueStart, int valueEnd, boolean isTopLevel) {
+    HeaderField(
+            String name,
+            byte[] bytes,
+            int nameStart,
+            int valueStart,
+            int valueEnd,
+            boolean isTopLevel,
+            boolean followsByteOrderMark) {
         this.name = name;
         this.bytes = bytes;
         this.nameStart = nameStart;
         this.valueStart = valueStart;
         this.valueEnd = valueEnd;
         this.isTopLevel = isTopLevel;
+        this.followsByteOrderMark = followsByteOrderMark;
     }
 
     /** Returns the name in lower case. */
@@ -28,6 +37,11 @@ public final class HeaderField {
     /** Whether the field belongs to the message itself, not to a part or an attached message. */
     public boolean isTopLevel() {
         return isTopLevel;
+    }
+
+    /** Whether the field's line starts with a byte order mark, which its raw bytes omit. */
+    boolean followsByteOrderMark() {
+        return followsByteOrderMark;
     }
 
     /** Returns the length of the whole field as it was sent. */

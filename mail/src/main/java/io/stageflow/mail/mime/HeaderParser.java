@@ -14,7 +14,7 @@ public final class HeaderParser {
     /** The colon of a field is within this many bytes of its start. */
     private static final int MAX_COLON_OFFSET = 1024;
 
-    private static final byte[] BYTE_ORDER_MARK = "\ufeff".getBytes(UTF_8);
+    static final byte[] BYTE_ORDER_MARK = "\ufeff".getBytes(UTF_8);
 
     /** Receives the extents of all lines of a header section. */
     public interface FieldVisitor {
@@ -75,8 +75,8 @@ public final class HeaderParser {
         if (!input.bufferBytes(BYTE_ORDER_MARK.length + MAX_COLON_OFFSET)) {
             return null;
         }
-        int nameStart = input.position
-                + (input.bytes[input.position] < 0 && input.startsWith(BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length : 0);
+        boolean hasByteOrderMark = input.bytes[input.position] < 0 && input.startsWith(BYTE_ORDER_MARK);
+        int nameStart = input.position + (hasByteOrderMark ? BYTE_ORDER_MARK.length : 0);
         int maxEnd = Math.min(input.limit, nameStart + MAX_COLON_OFFSET);
         int nameLength = copyName(nameStart);
         int colonIndex = nameStart + nameLength;
@@ -95,7 +95,8 @@ public final class HeaderParser {
                 input.position,
                 input.position + colonOffset + 1,
                 input.position + length,
-                isTopLevel);
+                isTopLevel,
+                hasByteOrderMark);
     }
 
     /** Advances past the result of {@link #peekField}, including what was truncated. */

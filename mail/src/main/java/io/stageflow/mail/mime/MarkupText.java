@@ -6,8 +6,9 @@ import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
 
 /**
- * A piece of HTML, with a copy of one ASCII byte per character that is searched eight characters at a time. Most searches end
- * within 30 characters, where {@code String.indexOf} is slower (journal/text-scanning.md). Not thread-safe.
+ * A piece of HTML, with a copy of one ASCII byte per character that is searched eight characters at a time. Most
+ * searches end within 30 characters, where {@code String.indexOf} is slower (journal/text-scanning.md). Not
+ * thread-safe.
  */
 final class MarkupText {
     /** After a character that the vectorized encoder rejects, this many are converted one by one. */

@@ -135,6 +135,11 @@ public final class MimeExtractor extends MimeParser {
     }
 
     @Override
+    void startBody() {
+        handler.startBody(input.measurePrecedingBreak() == 2);
+    }
+
+    @Override
     void readLeaf(ContentFields fields) throws IOException {
         extractPart(fields.createPart());
     }

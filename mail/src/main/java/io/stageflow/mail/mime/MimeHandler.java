@@ -5,6 +5,9 @@ public interface MimeHandler {
     /** Receives each header field of the message, of its parts and of attached messages. */
     default void onHeader(HeaderField field) {}
 
+    /** Follows the empty line of the message's own header, if content follows it. That line is CRLF or LF. */
+    default void startBody(boolean followsCarriageReturn) {}
+
     /** Precedes the header fields of an attached message. {@code fileName} may be empty. */
     default void onAttachedMessage(String fileName) {}
 

@@ -36,6 +36,9 @@ abstract class MimeParser {
 
     abstract void endHeader(ContentFields fields);
 
+    /** Follows the empty line of the message's own header, if content follows it. */
+    void startBody() {}
+
     /** Consumes the content of an entity that has no entity inside. */
     abstract void readLeaf(ContentFields fields) throws IOException;
 
@@ -80,6 +83,9 @@ abstract class MimeParser {
                 headerParser.skipField(field);
             } else if (input.isAtEmptyLine()) {
                 input.skipLine();
+                if (isTopLevel && input.bufferBytes(1)) {
+                    startBody();
+                }
                 break;
             } else {
                 readInvalidLine(fields);

@@ -38,14 +38,15 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         if (envelope.getFindings().getHasFailed()) {
             return createFallback(envelope);
         }
-        Verdicts verdicts = computeVerdicts(body);
+        HeaderExcerpt excerpt = new HeaderExcerpt();
+        Verdicts verdicts = computeVerdicts(body, excerpt);
         verdicts.applyFindings(envelope.getFindings());
         Delivery delivery = verdicts.createDelivery(envelope);
         // Few people list their Junk folder.
         return delivery.getIsJunk()
                 ? delivery
                 : delivery.toBuilder()
-                        .setHeaderExcerpt(UnsafeByteOperations.unsafeWrap(HeaderExcerpt.extractFields(body)))
+                        .setHeaderExcerpt(UnsafeByteOperations.unsafeWrap(excerpt.toByteArray()))
                         .build();
     }
 
@@ -54,13 +55,13 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         return Verdicts.createUnknown(hostname).createDelivery(envelope);
     }
 
-    public Verdicts computeVerdicts(Body body) throws IOException {
+    private Verdicts computeVerdicts(Body body, HeaderExcerpt excerpt) throws IOException {
         FeatureExtractor extractor = FEATURE_EXTRACTOR.get();
         FeatureSet features = extractor.startMessage();
         SignatureScanner scanner = new SignatureScanner(signatures.get());
         Verdicts verdicts = new Verdicts(hostname);
         verdicts.setAttachmentOffsets(
-                MimeExtractor.extractMessage(body, new ScoringHandler(extractor, scanner, verdicts)));
+                MimeExtractor.extractMessage(body, new ScoringHandler(extractor, scanner, verdicts, excerpt)));
         double score = model.get().computeScore(features);
         verdicts.setSpamVerdict(score >= SpamModel.SPAM_THRESHOLD, score);
         verdicts.setSignature(scanner.getMatch());
@@ -71,19 +72,27 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         private final FeatureExtractor extractor;
         private final SignatureScanner scanner;
         private final Verdicts verdicts;
+        private final HeaderExcerpt excerpt;
 
-        ScoringHandler(FeatureExtractor extractor, SignatureScanner scanner, Verdicts verdicts) {
+        ScoringHandler(FeatureExtractor extractor, SignatureScanner scanner, Verdicts verdicts, HeaderExcerpt excerpt) {
             this.extractor = extractor;
             this.scanner = scanner;
             this.verdicts = verdicts;
+            this.excerpt = excerpt;
         }
 
         @Override
         public void onHeader(HeaderField field) {
             extractor.onHeader(field);
+            excerpt.onHeader(field);
             if (field.isTopLevel()) {
                 verdicts.recordSenderField(field.getName());
             }
+        }
+
+        @Override
+        public void startBody(boolean followsCarriageReturn) {
+            excerpt.startBody(followsCarriageReturn);
         }
 
         @Override

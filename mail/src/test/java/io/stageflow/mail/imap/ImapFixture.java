@@ -102,9 +102,10 @@ final class ImapFixture implements AutoCloseable {
                 new StatelessStage<>() {
                     @Override
                     public Delivery processItem(Envelope envelope, Body body) throws IOException {
+                        HeaderExcerpt excerpt = new HeaderExcerpt();
                         return createFallback(envelope).toBuilder()
-                                .addAllAttachmentOffsets(MimeExtractor.locateAttachments(body))
-                                .setHeaderExcerpt(ByteString.copyFrom(HeaderExcerpt.extractFields(body)))
+                                .addAllAttachmentOffsets(MimeExtractor.extractMessage(body, excerpt))
+                                .setHeaderExcerpt(ByteString.copyFrom(excerpt.toByteArray()))
                                 .build();
                     }
 
