@@ -48,13 +48,11 @@ final class FollowerProgress {
 
     private final RaftContext context;
     private final MicroRaftNode node;
-    private final MicroRaftNode.LeaderTerm term;
     private final Map<Integer, Contact> contacts = new HashMap<>();
 
     FollowerProgress(RaftContext context, MicroRaftNode node) {
         this.context = context;
         this.node = node;
-        this.term = node.getLeaderTerm();
     }
 
     Contact getContact(int followerId) {
