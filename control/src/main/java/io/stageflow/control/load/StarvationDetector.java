@@ -9,7 +9,7 @@ import static io.stageflow.control.ControlSettings.STARVATION_HOLD_NANOS;
  * just lost its CPU may take seconds to reach its next timer.
  *
  * <p>A starved node sheds work, which removes the delay. Starvation therefore ends only when the CPU is back, or when
- * the remaining work has needed less than half of it for a hold time.
+ * the node has kept up with the remaining work, on half of its quota, for a hold time.
  */
 public final class StarvationDetector {
     private static final double ONSET_CORE_RATIO = 0.25;
@@ -31,7 +31,7 @@ public final class StarvationDetector {
     private volatile boolean isStarved;
     private volatile boolean isBacklogged;
     private double availableCores;
-    private double utilization;
+    private double quotaUtilization;
     private double expectedCores;
     private long loopDelayNanos;
     private long lastTickNanos;
@@ -58,10 +58,14 @@ public final class StarvationDetector {
         return availableCores;
     }
 
-    /** Records the CPU that the node could get, and the share of it that all its threads used. */
-    public synchronized void recordCpu(double availableCores, double utilization) {
+    /**
+     * Records the CPU that the node could get, and the used share of its quota, which is 0 without one. On a host
+     * without idle time a node can only tell what it got, so the share of that would keep a node starved that needs
+     * little.
+     */
+    public synchronized void recordCpu(double availableCores, double quotaUtilization) {
         this.availableCores = availableCores;
-        this.utilization = utilization;
+        this.quotaUtilization = quotaUtilization;
     }
 
     /**
@@ -101,7 +105,7 @@ public final class StarvationDetector {
         if (availableCores > 0 && availableCores < END_CORE_RATIO * expectedCores) {
             lastShortageNanos = nowNanos;
         }
-        if (isLate || isBacklogged || utilization > BUSY_UTILIZATION) {
+        if (isLate || isBacklogged || quotaUtilization > BUSY_UTILIZATION) {
             lastBusyNanos = nowNanos;
         }
         boolean hadCause = hasCause;

@@ -35,6 +35,7 @@ final class CpuMeter {
     private Map<Integer, ThreadStatus> lastThreads = Map.of();
     private double availableTickSum;
     private double processUtilization;
+    private double quotaUtilization;
     private double utilization;
     private double availableCores = Runtime.getRuntime().availableProcessors();
     private long failureCount;
@@ -76,9 +77,12 @@ final class CpuMeter {
         double elapsedTicks = ThreadStatus.TICKS_PER_SECOND * (double) (nowNanos - previous.timeNanos()) / 1e9;
         long usedTicks = sample.processTicks() - previous.processTicks();
         // Time that other processes or the hypervisor took is neither used nor idle. The counters round down.
-        double availableTicks = Math.min(
-                Math.max(0.5, (double) (usedTicks + sample.idleTicks() - previous.idleTicks())),
-                limits.readQuotaCores() * elapsedTicks);
+        double quotaTicks = limits.readQuotaCores() * elapsedTicks;
+        double availableTicks = Math.clamp(
+                (double) (usedTicks + sample.idleTicks() - previous.idleTicks()),
+                Math.min(0.5, quotaTicks),
+                quotaTicks);
+        quotaUtilization = (double) usedTicks / quotaTicks;
         availableTickSum += availableTicks;
         availableCores = availableTicks / elapsedTicks;
         processUtilization = (double) usedTicks / availableTicks;
@@ -93,7 +97,7 @@ final class CpuMeter {
             nextSampleNanos = isSampleDue ? nowNanos + LoadMonitor.CPU_SAMPLE_NANOS : nextSampleNanos;
             try {
                 measureCpu(environment, nowNanos, isSampleDue);
-            } catch (IOException failure) {
+            } catch (IOException | RuntimeException failure) {
                 if (failureCount++ == 0) {
                     LOGGER.warn("The CPU utilization is unknown, so only delays move work: {}", failure.toString());
                 }
@@ -137,7 +141,7 @@ final class CpuMeter {
         } else {
             return;
         }
-        starvation.recordCpu(availableCores, processUtilization);
+        starvation.recordCpu(availableCores, quotaUtilization);
     }
 
     private void reportUtilization(NodeEnvironment environment, double result) {
