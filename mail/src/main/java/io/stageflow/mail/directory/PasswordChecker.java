@@ -41,7 +41,7 @@ final class PasswordChecker implements AutoCloseable {
     private final ExecutorService threads;
     private final PasswordQueue queue;
 
-    @SuppressWarnings("ThreadPriorityCheck") // Hashing gets the idle CPU, and about a third of a saturated one.
+    @SuppressWarnings("ThreadPriorityCheck") // Hashing gets the idle CPU, and up to half of a saturated one.
     PasswordChecker(Metrics metrics) {
         new SecureRandom().nextBytes(salt);
         int threadCount = Math.max(2, Runtime.getRuntime().availableProcessors());

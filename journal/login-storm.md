@@ -1,0 +1,71 @@
+# Overload control for readers
+
+## Problem
+
+Mail had admission, and readers had none. Password checks waited in arrival order, without a deadline or cancellation, so 3,000 clients with bcrypt hashes stopped
+IMAP: after 30 s every hash was for a client that had left, and the nodes stayed that way. Cheaper sessions displaced mail instead, because mail's admission yields to any delay.
+
+## Design
+
+| Part | Rule | Reason |
+|---|---|---|
+| `PacedQueue` for sessions | Before the greeting. Rate = recent rate times headroom | TLS handshakes run on the event loop, so a queue at `LOGIN` comes too late |
+| The same for commands | At twice the delay, in arrival order | Open sessions alone can saturate a node |
+| `ReaderLoad` | Headroom = the greater of target delay / delay, and mail's work / readers' work | Readers get what is idle, and keep half when mail is overloaded. A spam storm must not lock users out |
+| `PasswordQueue` | Cancellable, newest first once it stands, equal time per kind of hash, nice 4 | The kernel then divides the CPU between hashes and mail, and wastes none |
+| `PasswordChecker` | Remembers a salted digest for an hour | Webmail logs in for each page |
+
+The delay is that of the hand-offs that sessions make anyway, so an idle node runs no timer. A count of running commands would have closed the queue whenever a partition was unavailable.
+A delay can have other causes, such as a CPU quota, so each queue has a minimum rate.
+
+A refused request first waits out its timeout. That is deliberate: 3,000 clients that retry after 3 s would make 1,000 handshakes per second, and after 18 s they make 170.
+
+## Measured
+
+Three half-core nodes with a user file, data on tmpfs, 450 messages/s of `inbound` mail, and 4-12% steal time. Storm clients connect with TLS within 10 s,
+time out after 30 s and retry. **Each column is one run**, and the host's speed drifted. The last also has the [loop's priority](imap-latency.md) and other work on the runtime.
+
+| 3,000 clients, bcrypt cost 10, 60 s | b4d3e84c | First version | Final |
+|---|---|---|---|
+| Logins per 10 s | 96, 136, 143, 20, 0, 0 | 42, 54, 56, 70, 70, 68 | 82, 105, 103, 112, 120, 117 |
+| Other users' new sessions that succeed (SHA-512) | 1% | 100% | 100% |
+| Open sessions, p99 | 0.24 s | 0.38 s | 0.20 s |
+| Mail accepted | 100% | 99% | 100% |
+| After the clients left | 8,556 connections and no session after 29 s | Under 300 connections within 8 s | The same |
+
+Hashing had 62%, 36% and 53% of the CPU. A hash took 75-90 ms, so 1.5 cores without any other work would allow 170-200 logins per 10 s.
+
+| 6,000 clients, SHA-512 | b4d3e84c | First version | Final |
+|---|---|---|---|
+| Last login | 21 s | 36 s | 31 s |
+| Mail accepted | 43% | 92% | 100% |
+| Open sessions, p99 | 1.25 s | 0.77 s | 0.26 s |
+
+Half-core nodes served a morning peak of 400 sessions/s with 94% of the mail, which was all that the clients could offer. So this table has quarter-core nodes and 200 messages/s.
+Its clients use 1,000 mailboxes, so most logins need no hash.
+
+| 400 sessions/s offered | b4d3e84c | One command per message | Four operations per message |
+|---|---|---|---|
+| Sessions/s; their median time | 190; 17 s and rising | 60; 2.0 s | 73; 2.9 s |
+| Mail accepted | 4% | 94% | 84% |
+| Open sessions, median | 1.9 s | 0.38 s | 0.40 s |
+
+Both new runs were at the minimum rate of sessions, and their generator lacked CPU. 200 messages/s alone kept these nodes 70-90% busy, so that is not far from an equal division.
+
+## Wrong guesses and traps
+
+- **One command per message.** The profile of `bench` suggested it. But a short session's commands cost 0.27 ms each, and those of `provider-day` about 3 ms, against 1-2 ms for a message.
+  Counting mailbox requests too narrows that to 0.17-0.6 ms. The constant must follow any redesign of the read path. Measuring CPU instead would need the readers' part of the event loop, on three nodes.
+- **Newest first for commands.** Two of six open sessions had a timeout in the last morning peak. The cause was not isolated, but a model shows that this order fails a few sessions where arrival order slows all.
+- **The cache as an oracle.** If a correct password answers at once and a wrong one waits for a hash, a client can leave before its failure counts. A mismatch with the digest is therefore a failure at once.
+  That is right only if one password alone matches, so those that bcrypt truncates are not cached.
+- **A cache keyed by the hash** would have passed the storm with one hash, because the test's users share theirs. The key includes the user.
+- **A half-close looks like a close.** Scripts send one after their commands, so a request is dropped only once it is 1 s old.
+- **`NO [UNAVAILABLE]` for `LOGIN`** is the standard's answer, but a client that ignores the code takes it for a wrong password. `BYE` cannot be misread. No real client was tested.
+
+## Not solved
+
+- Other users with the *same* kind of hash and no cached password are storm clients like any other.
+- An address has eight checks at a time, and those that sink in the queue hold their permits for 15 s. A webmail host then gets less than its users' share.
+- Spam counts as mail. Readers that need more than half of the CPU lose the excess to a spam storm.
+- A command that has started is not cancelled, and a wait for memory has no deadline.
