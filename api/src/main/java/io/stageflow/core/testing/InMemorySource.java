@@ -41,6 +41,7 @@ public final class InMemorySource<I> implements Source<I> {
     private final Queue<HeldCommit<I>> heldCommits = new ArrayDeque<>();
     private boolean isHoldingCommits;
     private volatile double load;
+    private volatile boolean isCpuBusy;
     private volatile boolean isCpuStarved;
     private volatile CompletableFuture<Void> writeResult = CompletableFuture.completedFuture(null);
 
@@ -73,6 +74,15 @@ public final class InMemorySource<I> implements Source<I> {
 
     public void setLoad(double load) {
         this.load = load;
+    }
+
+    public void setCpuBusy(boolean isCpuBusy) {
+        this.isCpuBusy = isCpuBusy;
+    }
+
+    @Override
+    public boolean isCpuBusy() {
+        return isCpuBusy;
     }
 
     public void setCpuStarved(boolean isCpuStarved) {
