@@ -265,7 +265,7 @@ final class FieldInverter {
     }
 
     private void computeFirstSlots(int count) {
-        long mask = slots.length - 2;
+        long mask = slots.length - 2L;
         for (int index = 0; index < count; index++) {
             firstSlots[index] = (hashInlineBytes(heads[index], tags[index]) >>> 40) & mask;
         }
