@@ -80,3 +80,21 @@ ratio. Best of four passes over 2,000 legitimate messages without attachments, o
 | The same at level -6 | 7,613 | 34 |
 
 Each 1% of a node's CPU would cost 10% or more of the text's disk space.
+
+## Parameters within a few percent
+
+A second sweep asked what a few percent of space would buy. Each cell is the change of the size, and of the CPU time of compression, from one alternating run.
+Huffman coding is forced on. Decompression gained at most 10%.
+
+| `minMatch`; `hashLog`; `targetLength` | Plain `inbound` text | Its HTML | `corpus` up to 8 KiB | Above |
+|---|---|---|---|---|
+| 7; 14; 0 | +2.5%; -15% | +0.8%; -2% | +3.5%; -8% | +2.1%; -6% |
+| 7; 13; 0 | +3.2%; -18% | +1.4%; -6% | +3.5%; -11% | +2.5%; -9% |
+| 6; 13; 2 | +3.0%; -15% | +2.0%; -11% | +3.4%; -10% | +2.6%; -10% |
+| 7; 13; 2 | +5.9%; -24% | +3.6%; -15% | +4.9%; -14% | +4.4%; -14% |
+| 7; 13; 3 | +9.5%; -29% | +7.0%; -18% | +9.1%; -20% | +8.4%; -18% |
+
+`minMatch` 7 from 8 KiB on was built. It saved 6 µs per legitimate message for 0.6% more bytes, and passed its tests. It was removed, because it is unsafe on a node:
+zstd-jni creates the context and sets the level through the foreign function API, which may bind to RocksDB's zstd, but `setMinMatch` and its siblings use JNI.
+One version of zstd would then write to the structure of another. The disassembled classes showed that; no failure was observed.
+A binding of our own would avoid it, for about 0.4% of a message's CPU.
