@@ -98,7 +98,15 @@ The first version read only the utilization without deferred work. Half of a hig
 version kept sleeping while 5% of a half-core node and 17% of a four-core node were idle. Both have one cause: a cycle is worth its latency only while CPU is the limit.
 The interval now also falls with idle time. That signal is a mean of samples, because on four cores 10 ms change it by twice the width of its ramp.
 
-The series above were not repeated with this signal. The one-core peaks had a utilization of 98%, where it changes nothing.
+The series above were not repeated with this signal. The one-core peaks had a utilization of 98%, where it changes nothing. Single runs with it:
+
+| Nodes | Load | Interval | IMAP p99, ms |
+|---|---|---|---|
+| Three of one core, with the compilers on other CPUs | 1,630 messages/s, at 54% of the CPU | 0 in every sample | 14 |
+| Three cold ones of half a core, whose compilers took 28% at the peak | Peak | 10 ms | 317 |
+| The same | Half of peak, at 83% of the CPU | 0 in four of nine samples, otherwise 2-10 ms | **91** |
+
+So a node whose compiler saturates it still cycles at half of peak. That run has no control without cycles. Untried: leaving the compiler out of the first signal.
 
 ## Admission
 
