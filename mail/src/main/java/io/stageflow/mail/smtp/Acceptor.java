@@ -10,6 +10,8 @@ import io.netty.channel.unix.Socket;
 import io.stageflow.core.graph.Source;
 import io.stageflow.mail.net.IpRange;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +36,13 @@ final class Acceptor implements EpollIoHandle {
     private static final Logger LOGGER = LoggerFactory.getLogger(Acceptor.class);
     private static final long POLL_INTERVAL_NANOS = 20_000_000;
     private static final int MAX_BATCH_SIZE = 64;
-    /** A starved node's whole CPU quota for one period is less than the kernel's time slice. */
-    private static final int STARVED_SOCKETS_PER_YIELD = 8;
+    /**
+     * The kernel enforces a CPU quota at its ticks, or when a thread reads its CPU time. A tick is several periods of a
+     * small quota, for which the event loop would then wait.
+     */
+    private static final int STARVED_SOCKETS_PER_CLOCK_READ = 4;
 
-    private static final long STARVED_POLL_INTERVAL_NANOS = 200_000_000;
+    private static final long STARVED_POLL_INTERVAL_NANOS = 100_000_000;
 
     /** At this age of the listen backlog, the weight is 0.5. */
     private static final double HALF_WEIGHT_AGE_NANOS = 4e9;
@@ -48,6 +53,7 @@ final class Acceptor implements EpollIoHandle {
     /** Netty encodes an accepted address as a length byte, the address, an IPv6 scope id and the port. */
     private static final int IPV4_ENCODED_LENGTH = 8;
 
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final IoEventLoop eventLoop;
     private final Socket socket;
     private final SocketHandler handler;
@@ -139,7 +145,6 @@ final class Acceptor implements EpollIoHandle {
     }
 
     /** Returns the next {@code pollDelayNanos}. */
-    @SuppressWarnings("ThreadPriorityCheck") // On Linux, a yield gives up the rest of the time slice.
     private long acceptBatch() throws IOException {
         if (source.mustYieldCpu()) {
             return STARVED_POLL_INTERVAL_NANOS;
@@ -150,8 +155,8 @@ final class Acceptor implements EpollIoHandle {
         long refusalNanos = 0;
         int socketCount = 0;
         for (; socketCount < MAX_BATCH_SIZE; socketCount++) {
-            if (isStarved && (socketCount + 1) % STARVED_SOCKETS_PER_YIELD == 0) {
-                Thread.yield();
+            if (isStarved && socketCount % STARVED_SOCKETS_PER_CLOCK_READ == 0) {
+                var _ = threads.getCurrentThreadCpuTime();
             }
             int descriptor = socket.accept(peerAddressBytes);
             if (descriptor < 0) {
