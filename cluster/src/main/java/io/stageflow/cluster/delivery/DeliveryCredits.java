@@ -8,6 +8,7 @@ import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.control.admission.CreditBalance;
 import io.stageflow.control.admission.CreditController;
+import io.stageflow.control.peer.NodeCondition;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.scheduler.EventLoop;
 import java.util.BitSet;
@@ -22,8 +23,8 @@ import java.util.Set;
  * noted.
  *
  * <p>A leader computes its partition's rate ({@link CreditController}), all nodes learn of it ({@link CreditGossip}),
- * and each admits an equal part ({@link CreditBalance}). A leader that is slow or down may say nothing, so a healthy
- * follower grants a rate of 0 while both other members are. Credits affect admission only, never safety.
+ * and each admits an equal part ({@link CreditBalance}). A leader that is slow or down may say nothing, so a follower
+ * grants a rate of 0 while both other members are. Credits affect admission only, never safety.
  */
 public final class DeliveryCredits {
     /** An operation takes one round trip, and may wait for the previous one. */
@@ -123,14 +124,17 @@ public final class DeliveryCredits {
             long networkNanos =
                     OPERATION_ROUND_TRIP_COUNT * environment.getLoadMonitor().getRoundTripNanos();
             gossip.publishRate(partitionId, true, controller.updateRate(clock.getNanoTime(), isDegraded, networkNanos));
-        } else if (isDegraded
-                && startedPartitionIds.get(partitionId)
-                && !membership.getPeerHealth().isSlow(environment.getNodeId())) {
+        } else if (isDegraded && startedPartitionIds.get(partitionId) && !hasStalled()) {
             gossip.publishRate(partitionId, false, 0);
         }
         if (groups.getLeaderTerm(partitionId) > 0) {
             startedPartitionIds.set(partitionId);
         }
+    }
+
+    /** The other members may have stalled for the same moment, as on one host. */
+    private boolean hasStalled() {
+        return membership.getPeerHealth().getCondition(environment.getNodeId()) == NodeCondition.STALLED;
     }
 
     /** Returns the queue of a partition that this node leads. */

@@ -87,6 +87,16 @@ class SlowCopysetTest {
     }
 
     @Test
+    void slowMemberAlsoReportsThatTheMajorityIsLost() {
+        int lastMemberId = fixture.map.getGroupCopyset(partitionId).nodeIds().getLast();
+        fixture.cluster.getNetwork().setNodeDelay(lastMemberId, Duration.ofMillis(100));
+        fixture.simulation.advanceTime(Duration.ofSeconds(5));
+        assertThat(fixture.sumMetric("raft_node_slow", nodeId -> nodeId == lastMemberId))
+                .isEqualTo(1);
+        refusesEveryPriorityOnAllNodesSoonAfterTheMajorityIsLost();
+    }
+
+    @Test
     void leaderOverridesAMemberThatIsCutOffFromTheOthers() {
         int isolatedId = fixture.map.getGroupCopyset(partitionId).nodeIds().getLast();
         for (int nodeId : listTwoMembers()) {
