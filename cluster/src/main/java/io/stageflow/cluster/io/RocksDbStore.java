@@ -50,7 +50,15 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     /** A start verifies a store up to this size, in about a second. Damage in a larger one is found by a read. */
     private static final long MAX_VERIFIED_SIZE_BYTES = 1L << 30;
 
-    private static final int MAX_LEVEL_0_FILE_COUNT = 36;
+    /** More files make compactions cheaper and each read slower. See journal/state-store-cost.md. */
+    private static final int LEVEL_0_FILE_COUNT = 12;
+
+    private static final int MAX_LEVEL_0_FILE_COUNT = 40;
+
+    /** The six levels below level 0 keep this ratio up to 366 GiB. Only the last one grows beyond it. */
+    private static final int LEVEL_SIZE_RATIO = 5;
+
+    private static final int BLOCK_SIZE_BYTES = 8 << 10;
     private static final int BLOOM_BITS_PER_KEY = 10;
 
     /**
@@ -98,12 +106,12 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                 .setWriteBufferSize(memtableSizeBytes)
                 .setMaxWriteBufferNumber(MEMTABLE_COUNT)
                 // Each compaction of level 0 rewrites the whole base level, so the two have about the same size.
-                .setLevel0FileNumCompactionTrigger(8)
+                .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
                 // Writes never wait, so a slowdown would already be a stall.
                 .setLevel0SlowdownWritesTrigger(MAX_LEVEL_0_FILE_COUNT)
                 .setLevel0StopWritesTrigger(MAX_LEVEL_0_FILE_COUNT)
-                .setMaxBytesForLevelBase(4 * fileSizeBytes)
-                .setMaxBytesForLevelMultiplier(4)
+                .setMaxBytesForLevelBase(LEVEL_SIZE_RATIO * fileSizeBytes)
+                .setMaxBytesForLevelMultiplier(LEVEL_SIZE_RATIO)
                 .setTargetFileSizeBase(fileSizeBytes)
                 // The first flush after this time compacts a deletion down to the value that it hides.
                 .setTtl(Math.max(1, erasurePeriod.toSeconds() / 3))
@@ -124,6 +132,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                 // Partitioned indexes and filters in the block cache keep memory flat as the data grows.
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setBlockCache(blockCache)
+                        .setBlockSize(BLOCK_SIZE_BYTES)
                         .setFilterPolicy(bloomFilter)
                         .setIndexType(IndexType.kTwoLevelIndexSearch)
                         .setPartitionFilters(true)
