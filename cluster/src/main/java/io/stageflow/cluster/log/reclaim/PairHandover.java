@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -57,15 +58,22 @@ record PairHandover(LogContext context, RecordLocation pair) {
 
     private CompletableFuture<Void> sendMissingBatches(
             int nodeId, List<BatchHeader> listing, Set<BatchHeader> droppableBatches) {
-        Set<RecordLocation> listed =
-                listing.stream().map(RecordLocation::getLast).collect(Collectors.toSet());
+        Map<RecordLocation, BatchHeader> listed =
+                listing.stream().collect(Collectors.toMap(RecordLocation::getLast, Function.identity()));
         boolean isFullPage = LogReplica.isFullPage(listing);
         boolean isMoving = context.getMap().copysets().get(pair.copysetId()).move() != null;
         List<BatchHeader> listedBatches = new ArrayList<>();
         List<BatchHeader> missingBatches = new ArrayList<>();
         for (BatchHeader batch : List.copyOf(droppableBatches)) {
-            if (listed.contains(RecordLocation.getLast(batch))) {
-                listedBatches.add(batch);
+            BatchHeader memberBatch = listed.get(RecordLocation.getLast(batch));
+            if (memberBatch != null) {
+                if (isMoving
+                        && !Releases.listMissingReleases(batch, memberBatch).isEmpty()) {
+                    // A replaced target has confirmed releases that the source never got. Repair passes them on (I5).
+                    droppableBatches.remove(batch);
+                } else {
+                    listedBatches.add(batch);
+                }
             } else if (isFullPage && Arrays.compareUnsigned(toIndexKey(batch), toIndexKey(listing.getLast())) > 0) {
                 droppableBatches.remove(batch);
             } else {
@@ -81,7 +89,7 @@ record PairHandover(LogContext context, RecordLocation pair) {
             return Futures.runSequentially(
                     context.environment(),
                     missingBatches,
-                    batch -> sendBatch(nodeId, batch, listed.contains(RecordLocation.getLast(batch)))
+                    batch -> sendBatch(nodeId, batch, listed.containsKey(RecordLocation.getLast(batch)))
                             .thenAccept(isDroppable -> {
                                 if (!isDroppable) {
                                     droppableBatches.remove(batch);
