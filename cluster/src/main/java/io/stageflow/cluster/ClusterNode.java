@@ -286,7 +286,8 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                     StorageReport.Builder report = StorageReport.newBuilder()
                             .setMapEpoch(map.epoch())
                             .setIsVerifying(isVerifying)
-                            .setHasIndexGap(log.hasIndexGap());
+                            .setHasIndexGap(log.hasIndexGap())
+                            .addAllDemotedNodeIds(groups.listDemotedFollowerIds());
                     map.listCopysets(environment.getNodeId()).stream()
                             .map(Copyset::copysetId)
                             .filter(copysetId -> isRaftLogIntact && isCopysetIntact(copysetId))

@@ -154,6 +154,7 @@ public final class StopCheck {
                 if (memberId != nodeId
                         && (report == null
                                 || report.hasStoreProblem()
+                                || isDemoted(memberId, reports)
                                 || !report.getIntactCopysetIdsList().contains(copyset.copysetId()))) {
                     obstacles.add("nodeId=%d of copysetId=%d %s"
                             .formatted(memberId, copyset.copysetId(), describeMember(report)));
@@ -166,6 +167,11 @@ public final class StopCheck {
             }
         });
         return obstacles;
+    }
+
+    private static boolean isDemoted(int nodeId, Map<Integer, StorageReport> reports) {
+        return reports.values().stream()
+                .anyMatch(report -> report.getDemotedNodeIdsList().contains(nodeId));
     }
 
     /** An index gap counts even if no partner names {@code nodeId}: a partner can lose a batch that it has copied. */

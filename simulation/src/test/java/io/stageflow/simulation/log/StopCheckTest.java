@@ -123,6 +123,30 @@ class StopCheckTest {
         assertThat(membership.getMap().holdsData(3)).isFalse();
     }
 
+    /** The paused member learns of its demotion only some time after it has resumed. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void voterMayStopOnlyOnceADemotedMemberVotesAgain(int pausedId) {
+        LogCluster cluster = new LogCluster(1, 3);
+        int stoppedId = (pausedId + 1) % 3;
+        cluster.clientNodeId = (pausedId + 2) % 3;
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+        cluster.machines.getMachine(pausedId).pause();
+        cluster.simulation.advanceTime(Duration.ofSeconds(15));
+        cluster.machines.getMachine(pausedId).resume();
+
+        cluster.waitUntil(() -> listObstacles(cluster, stoppedId).isEmpty());
+        cluster.machines.getMachine(stoppedId).kill();
+        cluster.simulation.advanceTime(Duration.ofSeconds(5));
+
+        for (int partitionId = 0; partitionId < cluster.initialMap.getPartitionCount(); partitionId++) {
+            String key = cluster.findKey(partitionId);
+            assertThat(cluster.findFailure(node -> node.getKeyedClient().runQuery(key, new byte[0])))
+                    .as("failure of a query in partitionId=%d", partitionId)
+                    .isEmpty();
+        }
+    }
+
     /** Stores more batches than scrubbing verifies during a test. */
     private static List<Element> storeBodiesOnNodes1And2(LogCluster cluster) {
         cluster.machines.getMachine(0).kill();

@@ -37,6 +37,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -214,8 +215,17 @@ public final class MicroRaftGroups implements RaftGroups {
 
     @Override
     public List<Integer> listDemotedNodeIds() {
-        return listTwoVoterStatuses().stream()
-                .flatMap(status -> context.getCopysetNodeIds(status.groupId()).stream()
+        return listDemotedNodeIds(listTwoVoterStatuses().stream());
+    }
+
+    /** Only a leader's view is current. A member that was paused or isolated does not know of its own demotion. */
+    public List<Integer> listDemotedFollowerIds() {
+        return listDemotedNodeIds(
+                listTwoVoterStatuses().stream().filter(status -> status.phase() == ReplicaStatus.Phase.LEADER));
+    }
+
+    private List<Integer> listDemotedNodeIds(Stream<ReplicaStatus> statuses) {
+        return statuses.flatMap(status -> context.getCopysetNodeIds(status.groupId()).stream()
                         .filter(nodeId -> !status.voterIds().contains(nodeId)))
                 .distinct()
                 .sorted()
