@@ -29,6 +29,7 @@ class DemotionAvailabilityTest {
     private static final double MAX_OUTAGE_SECONDS = 300;
     private static final double MAX_FIRST_OUTAGE_SECONDS = Long.getLong("raft.firstOutageSeconds", 300);
     private static final double RECOVERY_SECONDS = 5;
+    private static final double ELECTION_SECONDS = 3;
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
     enum Arrival {
@@ -55,7 +56,7 @@ class DemotionAvailabilityTest {
 
     private record Schedule(long seed, List<Outage> outages) {}
 
-    /** A paused or isolated member returns without a restart, so its demotion can also cost time. */
+    /** A paused or isolated member returns without a restart, so its demotion can cost the second outage. */
     @ParameterizedTest
     @CsvSource({
         "INDEPENDENT, CRASH, true",
@@ -92,8 +93,16 @@ class DemotionAvailabilityTest {
                     countLonger(baselineSeconds, seconds),
                     countLonger(seconds, baselineSeconds));
             if (delay.equals(PartnerAbsences.DEFAULT_DEMOTION_DELAY)) {
-                assertThat(isGain ? baselineMean - computeMean(seconds) : computeMean(addedSeconds))
-                        .isPositive();
+                if (isGain) {
+                    assertThat(computeMean(seconds)).isLessThan(baselineMean);
+                }
+                for (int index = 0; index < schedules.size(); index++) {
+                    Outage second = schedules.get(index).outages().getLast();
+                    double maxAddedSeconds = isGain ? 0 : second.endSeconds() - second.startSeconds();
+                    assertThat(addedSeconds[index])
+                            .as("seconds that demotion adds to %s", schedules.get(index))
+                            .isLessThan(maxAddedSeconds + ELECTION_SECONDS);
+                }
             }
         }
     }
@@ -188,7 +197,7 @@ class DemotionAvailabilityTest {
     /** Ignores the differences that one election explains. */
     private static long countLonger(double[] seconds, double[] otherSeconds) {
         return IntStream.range(0, seconds.length)
-                .filter(index -> seconds[index] > otherSeconds[index] + 3)
+                .filter(index -> seconds[index] > otherSeconds[index] + ELECTION_SECONDS)
                 .count();
     }
 }

@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +57,9 @@ final class RaftCluster {
     final ClusterMap initialMap;
     /** Of each acknowledged request, in order of completion. */
     final List<Long> latenciesNanos = new ArrayList<>();
+
+    /** The nodes in whose Raft log a test has flipped a bit. Only they may find a damaged entry. */
+    final Set<Integer> damagedLogNodeIds = new HashSet<>();
 
     private final Map<Integer, Map<Long, Long>> sequencesByOperationId = new TreeMap<>();
     private final Map<Integer, Long> highestSeenSequences = new HashMap<>();
@@ -113,7 +117,8 @@ final class RaftCluster {
 
     /** Any other halt fails the test. The restart itself may meet the failing disk. */
     private void restartAfterStoreFailure(SimulatedMachine<Node> machine, Throwable cause) {
-        boolean hasDamagedBacklog = cause instanceof RestartRequiredException
+        boolean hasDamagedBacklog = damagedLogNodeIds.contains(machine.getNodeId())
+                && cause instanceof RestartRequiredException
                 && String.valueOf(cause.getMessage()).contains("damaged entry");
         if (!(machine.hasInjectedWriteError() || hasDamagedBacklog)
                 || !(isRestarting

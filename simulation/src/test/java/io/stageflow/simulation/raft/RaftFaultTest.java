@@ -46,6 +46,17 @@ class RaftFaultTest {
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("listSeeds")
     void keepsBothWhileVotersAreDemoted(long seed) {
+        runOutages(seed, _ -> {});
+    }
+
+    /** The membership entries of a starved voter stay in its backlog, also across a restart. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void keepsBothWhileStarvedVotersDemoteTheThird(long seed) {
+        runOutages(seed, RaftFaultTest::starveMachines);
+    }
+
+    private static void runOutages(long seed, Consumer<RaftCluster> beforeOutage) {
         int nodeCount = seed % 3 == 0 ? CLUSTER_SIZE : 3;
         RaftCluster cluster = new RaftCluster(seed, nodeCount, machine -> {
             machine.setMemoryBudgetBytes(seed % 5 == 0 ? 200_000 : 4_000_000);
@@ -65,6 +76,7 @@ class RaftFaultTest {
             network.setDuplicationProbability(0.1 * (seed % 2));
             network.setReordering(0.05 * (seed % 2), Duration.ofSeconds(3));
             cluster.simulation.advanceTime(Duration.ofMillis(random.nextBoolean() ? 0 : random.nextInt(1_000)));
+            beforeOutage.accept(cluster);
             SimulatedMachine<RaftCluster.Node> absentMachine = machines.get(random.nextInt(nodeCount));
             switch (random.nextInt(5)) {
                 case 0 -> absentMachine.kill();
@@ -127,7 +139,7 @@ class RaftFaultTest {
         cluster.applyCpuNanos = 300_000;
         if (random.nextInt(3) == 0) {
             cluster.nodes.listMachines().forEach(machine -> machine.setCpuSlowdown(1));
-            random.ints(2, 0, CLUSTER_SIZE)
+            random.ints(2, 0, cluster.nodes.listMachines().size())
                     .forEach(nodeId -> cluster.nodes.getMachine(nodeId).setCpuSlowdown(100));
             cluster.simulation.advanceTime(Duration.ofSeconds(3));
         }
@@ -155,7 +167,7 @@ class RaftFaultTest {
                 cluster.simulation.advanceTime(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 200 : 2_500)));
                 beforeFault.accept(cluster);
                 if (random.nextInt(4) == 0) {
-                    damageStorage(damagedMachine, images, random);
+                    damageStorage(cluster, damagedMachine, images, random);
                 } else {
                     injectFault(cluster, machines.get(random.nextInt(CLUSTER_SIZE)), random);
                 }
@@ -169,6 +181,7 @@ class RaftFaultTest {
     }
 
     private static void damageStorage(
+            RaftCluster cluster,
             SimulatedMachine<RaftCluster.Node> machine,
             List<SimulatedMachine.StorageImage> images,
             SplittableRandom random) {
@@ -177,6 +190,7 @@ class RaftFaultTest {
             case 1 -> machine.restoreStorage(images.get(machine.getNodeId()));
             case 2 -> machine.wipeStorage();
             default -> {
+                cluster.damagedLogNodeIds.add(machine.getNodeId());
                 machine.getDisk().flipRandomBit("raft/");
                 if (random.nextBoolean()) {
                     machine.cutPower();
