@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.simulation.SimulatedProcess;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -51,6 +52,25 @@ class SlowCopysetTest {
         int requestRate = 15 * SLOW_APPLY_RATE;
         slowDownTwoMembers(requestRate);
         assertThat(measureOldestSeconds(requestRate, 33))
+                .as("oldest request of the onset")
+                .isLessThan(30);
+    }
+
+    @Test
+    void appliesATenfoldOnsetWithinThirtySecondsIfNoMemberIsStarved() {
+        assertOnsetIsAppliedWithoutABacklog(10 * SLOW_APPLY_RATE);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB30", message = "oldest request of the onset")
+    void appliesAFifteenfoldOnsetWithinThirtySecondsIfNoMemberIsStarved() {
+        assertOnsetIsAppliedWithoutABacklog(15 * SLOW_APPLY_RATE);
+    }
+
+    /** Members at a third of their speed are not starved, so they apply their entries at once. */
+    private void assertOnsetIsAppliedWithoutABacklog(int requestRate) {
+        slowDownTwoMembers(requestRate, 3);
+        assertThat(measureOldestSeconds(requestRate, 45))
                 .as("oldest request of the onset")
                 .isLessThan(30);
     }
