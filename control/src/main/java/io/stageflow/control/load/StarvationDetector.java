@@ -35,6 +35,7 @@ public final class StarvationDetector {
     private double expectedCores;
     private long loopDelayNanos;
     private long lastTickNanos;
+    private boolean isWaitingForCpu;
     private boolean hasCause;
     private long causeStartNanos;
     private long lastBusyNanos;
@@ -79,11 +80,18 @@ public final class StarvationDetector {
         evaluate(nowNanos);
     }
 
+    /**
+     * Sets whether the event loop has recently spent most of its time waiting for a CPU. On a host without idle time, a
+     * node that is paused or blocked also seems to get little.
+     */
+    public synchronized void setWaitingForCpu(boolean isWaitingForCpu) {
+        this.isWaitingForCpu = isWaitingForCpu;
+    }
+
     /** A quota that is too small needs no second measurement. */
     public synchronized void recordQuota(long nowNanos, double quotaCores) {
         if (isLoopLate(nowNanos) && quotaCores < ONSET_CORE_RATIO * expectedCores) {
-            hasCause = true;
-            causeStartNanos = nowNanos - ONSET_NANOS;
+            isStarved = true;
             availableCores = quotaCores;
             evaluate(nowNanos);
         }
@@ -109,7 +117,7 @@ public final class StarvationDetector {
             lastBusyNanos = nowNanos;
         }
         boolean hadCause = hasCause;
-        hasCause = isLate && availableCores > 0 && availableCores < ONSET_CORE_RATIO * expectedCores;
+        hasCause = isLate && isWaitingForCpu && availableCores > 0 && availableCores < ONSET_CORE_RATIO * expectedCores;
         causeStartNanos = hadCause ? causeStartNanos : nowNanos;
         isStarved = isStarved
                 ? nowNanos - lastShortageNanos < RECOVERY_NANOS && nowNanos - lastBusyNanos < STARVATION_HOLD_NANOS

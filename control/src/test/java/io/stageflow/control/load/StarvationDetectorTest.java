@@ -12,6 +12,18 @@ class StarvationDetectorTest {
     private final StarvationDetector detector = new StarvationDetector();
     private long nowNanos;
 
+    StarvationDetectorTest() {
+        detector.setWaitingForCpu(true);
+    }
+
+    @Test
+    void pausedNodeOnAHostWithoutIdleTimeIsNotStarved() {
+        detector.setWaitingForCpu(false);
+        detector.recordCpu(0.01, 0);
+
+        assertThat(runTicks(50, LATE_NANOS)).isFalse();
+    }
+
     @Test
     void detectsAQuotaAtOnceWhileTheEventLoopRunsNoTimer() {
         detector.recordCpu(1, 1);

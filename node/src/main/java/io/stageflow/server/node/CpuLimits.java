@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Reads what bounds the CPU time of this process. The JVM's own figures describe the cgroup in which it started, and
@@ -15,6 +16,7 @@ import java.util.Set;
 final class CpuLimits {
     private static final int IDLE_INDEX = 4;
     private static final int IO_WAIT_INDEX = 5;
+    private static final int STEAL_INDEX = 8;
 
     private final Path rootDirectory;
 
@@ -62,11 +64,26 @@ final class CpuLimits {
 
     /** Returns the time for which {@code cpuNames} have run nothing, in {@link ThreadStatus#TICKS_PER_SECOND}. */
     long readIdleTicks(Set<String> cpuNames) throws IOException {
-        return readLines("proc/stat").stream()
-                .map(line -> line.split(" ", IO_WAIT_INDEX + 2))
-                .filter(fields -> cpuNames.contains(fields[0]))
+        return streamCpuFields(cpuNames)
                 .mapToLong(fields -> Long.parseLong(fields[IDLE_INDEX]) + Long.parseLong(fields[IO_WAIT_INDEX]))
                 .sum();
+    }
+
+    /** Returns the time for which a thread has waited in a run queue, plus what the hypervisor has taken per CPU. */
+    long readWaitNanos(int threadId) throws IOException {
+        double stolenTicks = streamCpuFields(readAllowedCpus())
+                .mapToLong(fields -> Long.parseLong(fields[STEAL_INDEX]))
+                .average()
+                .orElse(0);
+        String[] fields = readValue(rootDirectory, "proc/self/task/" + threadId + "/schedstat")
+                .split(" ", -1);
+        return Long.parseLong(fields[1]) + (long) (1e9 * stolenTicks / ThreadStatus.TICKS_PER_SECOND);
+    }
+
+    private Stream<String[]> streamCpuFields(Set<String> cpuNames) throws IOException {
+        return readLines("proc/stat").stream()
+                .map(line -> line.split(" ", STEAL_INDEX + 2))
+                .filter(fields -> cpuNames.contains(fields[0]));
     }
 
     private static double readGroupQuotaCores(Path group) throws IOException {

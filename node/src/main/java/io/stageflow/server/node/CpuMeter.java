@@ -5,6 +5,7 @@ import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.control.load.NodeLoad;
 import io.stageflow.control.load.StarvationDetector;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -27,6 +28,8 @@ final class CpuMeter {
     /** The interval of the measurements while the event loop of a node that is not starved yet is late. */
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
+    private static final double MIN_STARVED_WAIT_SHARE = 0.5;
+
     private record Sample(long timeNanos, Set<String> cpuNames, long idleTicks, long processTicks) {}
 
     private final Path processDirectory;
@@ -39,6 +42,9 @@ final class CpuMeter {
     private double utilization;
     private double availableCores = Runtime.getRuntime().availableProcessors();
     private long failureCount;
+    private int eventLoopThreadId;
+    private long lastWaitNanos;
+    private long lastWaitSampleNanos;
 
     /** {@code rootDirectory} contains {@code proc} and {@code sys}. */
     CpuMeter(Path rootDirectory) {
@@ -46,8 +52,14 @@ final class CpuMeter {
         limits = new CpuLimits(rootDirectory);
     }
 
-    /** Starts to report to the {@link LoadMonitor}. */
+    /** Starts to report to the {@link LoadMonitor}. Called on the event loop. */
     void start(NodeEnvironment environment) {
+        try {
+            eventLoopThreadId = Integer.parseInt(
+                    Path.of("/proc/thread-self").toRealPath().getFileName().toString());
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
         ThreadPriorities priorities = new ThreadPriorities();
         Thread.ofPlatform().name("cpu-meter").daemon().start(() -> reportRepeatedly(environment, priorities));
     }
@@ -130,6 +142,7 @@ final class CpuMeter {
                 return;
             }
         }
+        starvation.setWaitingForCpu(isSuspect && measureWaitShare(nowNanos) > MIN_STARVED_WAIT_SHARE);
         if (isSampleDue && !starvation.isStarved()) {
             reportUtilization(environment, measureUtilization(nowNanos));
         } else if (isSampleDue) {
@@ -142,6 +155,15 @@ final class CpuMeter {
             return;
         }
         starvation.recordCpu(availableCores, quotaUtilization);
+    }
+
+    /** Returns the share of the time since the previous call in which the event loop waited for a CPU. */
+    private double measureWaitShare(long nowNanos) throws IOException {
+        long waitNanos = limits.readWaitNanos(eventLoopThreadId);
+        double share = (double) (waitNanos - lastWaitNanos) / (double) (nowNanos - lastWaitSampleNanos);
+        lastWaitNanos = waitNanos;
+        lastWaitSampleNanos = nowNanos;
+        return share;
     }
 
     private void reportUtilization(NodeEnvironment environment, double result) {

@@ -49,6 +49,15 @@ class CpuMeterTest {
     }
 
     @Test
+    void countsTheRunQueueAndTheHypervisorAsWaitingTime() throws IOException {
+        writeCounters(1, "0-1");
+        writeFile("proc/stat", "cpu0 1 1 1 1 1 0 0 10 0 0\ncpu1 1 1 1 1 1 0 0 30 0 0\ncpu2 1 1 1 1 1 0 0 900 0 0\n");
+        writeFile("proc/self/task/1/schedstat", "7 500000000 9\n");
+
+        assertThat(new CpuLimits(rootDirectory).readWaitNanos(1)).isEqualTo(700_000_000);
+    }
+
+    @Test
     void measuresThisProcess() throws IOException {
         CpuMeter meter = new CpuMeter(Path.of("/"));
         assertThat(meter.measureUtilization(System.nanoTime())).isZero();
