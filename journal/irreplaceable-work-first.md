@@ -1,0 +1,111 @@
+# A starved node does its irreplaceable work first
+
+## Problem
+
+In `bad-day`, two members of one copyset get a tenth of their CPU. Accepted mail waited 48 s on 16 nodes, 49 s on 300 and 202 s on 1,000.
+[Nice values](cpu-starved-nodes.md) and [windows](bug-slow-copyset-starves-mail.md) had been tuned twice. A profile of b4d3e84c with 25 ms of CPU per second showed why that could not suffice:
+
+| Work of the slow node | Share |
+|---|---|
+| Refusing SMTP connections | 20-30% |
+| JIT compilers | 15-24% |
+| Applying entries, **before their successors can be acknowledged** | 15% |
+| Heartbeats and gossip that it received | 5-7% |
+| Storing and acknowledging entries, which is all that a commit needs from it | **2-3%** |
+
+Its groups with a healthy majority competed with the three that needed it, so those committed almost nothing for the whole fault.
+
+## Design
+
+| Part | Decision | Rejected |
+|---|---|---|
+| Detection | A late event loop, and less than a quarter of the CPU of the median partner. The CPU meter's thread decides, because the first iteration of the loop takes 2-3 s | The delay alone: it also marks a cold or overloaded node, and shedding removes it. The node's own history: lowering all quotas would starve all nodes |
+| Backlog | Committed entries stay in the WAL, with 8 bytes of memory each. MicroRaft and the recovery probe see the committed position, so neither knows of the lag | A lag in memory: 150 KB/s per quarter core would reach the old generation, whose collection takes such a node 10 s. A state transfer afterwards: a needed follower cannot drop entries. Withholding the commit index from MicroRaft: it bounds uncommitted entries |
+| Its bound | 256 segments, a third of the erasure period, or free disk space. Then two entries are applied per new one, oldest first | Two per entry of the *same* group: the quiet groups kept their segments (9 instead of at most 6 in `StarvedFollowerTest`) |
+| Pace | A pause of the square of a slice's elapsed time, divided by 10 ms | A share of the wall clock: under a quota, throttled time counts as work |
+| Groups that do not need it | One request per second and no query checks. The follower stays current, so it can replace the healthy one after 0.6 s | Doing that for every slow follower: a member behind a slow network fell off the leader's log (`RaftRecoveryTest`) |
+| Leadership | It sends the missing entries and the trigger in one write, and steps down. A healthy leader whose followers both go silent waits 5 s, if it hears most of its partners | A transfer needs three iterations of the slow loop |
+| Other nodes | Heartbeats spread the slow nodes' ids. Replaceable requests get an error while the loop is behind | A flag in responses: at 1,000 nodes, nearly every request comes from a node that has not asked before |
+
+`FollowerBudget`, the leaders' byte credits and `AcceptBackoff` are deleted. `ThreadPriorities` stays, because a JVM offers no way to pause its compilers.
+Healthy followers now also acknowledge first, but apply in the next task. Larger batches there were not tried.
+
+## What each step gained
+
+Twelve quarter-core nodes on three CPUs, 9,000 offered messages/s of which 85% were spam, data on tmpfs, a busy host. Each cell is one episode of 22-30 s; the first meets cold code.
+
+| Build, cumulative | Oldest message, s | Afterwards, s |
+|---|---|---|
+| b4d3e84c | 29; 31, still rising at the end | |
+| Detection, backlog, spared followers, cheap refusals | 16.5; 14.2 | 1-2 |
+| Replaceable requests, abdication, short heartbeats, gossip | 15.9; 7.2 | 2 |
+
+The rest is `bench bad-day` on 16 nodes, 30-70 s, one run each. Only the first measured its peak, and none is valid.
+
+| Build, cumulative | Cores per node | Oldest, s | Unanswered on slow nodes | IMAP p99, ms |
+|---|---|---|---|---|
+| Abdication to the right member, one series of requests, a quota read first | 0.25 | 7.7 | 96% | 2,007 |
+| Partition credits, and the event loop at nice -12 | 0.25 | 4.9; 5.2 | 97%; 88% | 954; 770 |
+| Fewer ticks | 0.375 | 4.0 | 82% | 598 |
+| No yield in the accept loop | 0.375 | 4.5 | 12% | 532 |
+
+The host's speed changed by a factor of two between and within these runs, with up to 16% steal time, so goodput says nothing: the first run had 44% of its peak,
+and the last had 1,250 messages/s per used core against 810 in the one before. A surge without slow nodes had an IMAP p99 of 457 ms on quarter cores.
+With twelve nodes of 0.4 cores at 28,000 offered messages/s, the last build had 3.9, 7.6 and 3.5 s.
+
+## The onset
+
+A trace showed iterations of 2-3 s, then 1.5 s, then 1 s, and an election needs four. In a first episode, 30% of the loop's time loaded classes, linked lambdas and deoptimized.
+
+- A leader abdicated to the *other* starved member, which had neither reported that nor become suspected. That group waited 13 s. The target is now the member with the most recent heartbeats,
+  both get the entries, and a starved member ignores the trigger while a healthy one could win.
+- Each answer to a retransmission started another series of requests, so a slow follower got every entry twice. It now gets one retransmission per 2 s.
+- Not built: campaigning without a pre-vote, since the vote is read in the same iteration as after an abdication; loading classes at the start, which would save a tenth of the loop's time.
+
+## A quota is enforced at the kernel's tick
+
+A test program had 1 ms per 40 ms, with `CONFIG_HZ=250`. One thread slept 20 ms and worked 0.3 ms, beside one that never slept.
+
+| The other thread | Its share while both run | Delay of a wake-up: mean; maximum, ms |
+|---|---|---|
+| None | | 1; 19 |
+| `SCHED_IDLE` | 3% | 73; 258 |
+| Nice 19 | 3% | 71; 140 |
+| Nice 19 with a slice of 0.1 ms | 3% | 128; 218 |
+
+Whenever the event loop sleeps, a compiler runs until the next tick, and the process pays for those 4 ms with four periods. No priority prevents that, and it bounds the latency of a commit or query that needs such a node.
+`SCHED_IDLE` is no better than nice 19 here; it was kept because it leaves no nice value to restore.
+
+The accept loop first called `sched_yield` after every eight sockets, so as not to overrun the quota. That gave the CPU to the compiler: the loop got 1.4 ms/s, and the idle threads 11.
+Reading the thread's CPU clock also makes the kernel check the quota, and the loop then got 9 ms/s.
+
+## What stands in the way
+
+- **Replies.** A refusal costs 14 µs with warm caches. Ten times a peak of 820 messages/s per core brings 4,500 connections/s per core, which is 6.3% of that core, and the node has 10%. Its timers, heartbeats and
+  entries take 12-15 ms/s at any size. By that count a starved quarter-core node cannot answer everyone, and one of half a core barely can. Closing the listener would cost nothing, but a reset is no reply.
+- **IMAP.** A linearizable read needs one answer of a starved follower, and a command two wake-ups. Only a clock lease would avoid that (I8).
+- `/status` costs 3 ms, so one poll per second takes an eighth of such a node. It was not cached, because that would hide the age of the node's own mail.
+
+## False alarms
+
+| Observation | Change |
+|---|---|
+| A stall of the host starved a healthy node for 3 s | A measured shortage must last 0.55 s. A quota counts at once |
+| On a host without idle time, a node that was paused for 200 ms of every 400 became starved: there, what a node can get is measured as what it used | The event loop must wait in a run queue, or for the hypervisor, for half of the time |
+| By reading: on such a host, a node that had shed its work always seemed to need all that it got | Only the used share of a quota, a late loop or a backlog prolong starvation |
+| By reading: a replica that awaits a partner after a restart applied nothing, so a backlog of one entry kept every later segment | A short backlog stays cached, and a long one is applied without a member |
+
+## Pauses
+
+A node that was paused for 2 s of every 3 never had its cause in two consecutive ticks. Two pauses of a second within 10 s now make it slow, as does a delay above 20 ms on a lightly loaded node.
+Of three real nodes at 40 messages/s, the paused one was slow and led nothing at every sample from the third second, for both patterns, and no other node was ever marked.
+
+## The index of a hot partition
+
+On 300 nodes, the busiest partition's index was 146 s behind at the peak, and later reported items of 750 s that the verdict had not seen. Two mechanisms were found by reading, and reproduced in
+`DeferredRunnerTest`. **Neither is confirmed as the cause at that size.**
+
+| Mechanism | Before | Change |
+|---|---|---|
+| A leader deferred all its ranges while it refused mail, and the leader of a hot partition refuses before the others | The age was 55 s after 55 s | Its partners process them, if three in four of those have CPU. The age stays below 5 s |
+| One refused update or late poll removed a member's coverage. Results that only it had, as after two slow members, became a backlog of their full age. With two such members, the age was reported as 0 | 60 s after a refusal of 1 s | Coverage counts until two polls in a row fail |
