@@ -31,7 +31,7 @@ time out after 30 s and retry. **Each column is one run**, and the host's speed 
 | Other users' new sessions that succeed (SHA-512) | 1% | 100% | 100% |
 | Open sessions, p99 | 0.24 s | 0.38 s | 0.20 s |
 | Mail accepted | 100% | 99% | 100% |
-| After the clients left | 8,556 connections and no session after 29 s | Under 300 connections within 8 s | The same |
+| After the clients left | 8,556 connections and no session after 29 s | Under 300 connections within 14 s | Within 10 s |
 
 Hashing had 62%, 36% and 53% of the CPU. A hash took 75-90 ms, so 1.5 cores without any other work would allow 170-200 logins per 10 s.
 
@@ -52,6 +52,10 @@ Its clients use 1,000 mailboxes, so most logins need no hash.
 
 Both new runs were at the minimum rate of sessions, and their generator lacked CPU. 200 messages/s alone kept these nodes 70-90% busy, so that is not far from an equal division.
 
+**A third run, of the final code, failed.** It had three CPUs instead of four, and its cold nodes refused most mail already before the peak. In the peak they accepted about a quarter of the mail,
+a session took 19 s, password checks timed out, and 664 connections were still open 29 s after it. No command was refused for overload. The run was stopped before its read-back.
+The probable cause is the minimum rate: it counts whole processors, so a quarter core gets four times the intended one, which is more than a cold node can serve.
+
 ## Wrong guesses and traps
 
 - **One command per message.** The profile of `bench` suggested it. But a short session's commands cost 0.27 ms each, and those of `provider-day` about 3 ms, against 1-2 ms for a message.
@@ -65,6 +69,7 @@ Both new runs were at the minimum rate of sessions, and their generator lacked C
 
 ## Not solved
 
+- The minimum rates should follow the CPU that the node really gets (`LoadMonitor.getAvailableCores`), which front ends cannot read yet.
 - Other users with the *same* kind of hash and no cached password are storm clients like any other.
 - An address has eight checks at a time, and those that sink in the queue hold their permits for 15 s. A webmail host then gets less than its users' share.
 - Spam counts as mail. Readers that need more than half of the CPU lose the excess to a spam storm.
