@@ -57,7 +57,7 @@ was blocked. Reserving the window for takeovers before they begin gained nothing
 
 On 300 nodes, the fastest stored twice the median, because it accepted the most and kept a copy of all. An append now costs up to 0.8 s more between 1.1 and 1.25 times
 the median fill of the writer's partners. By its cost function, an overloaded node values a remote copy at 0.2 to 0.6 s, so the 0.2 s of offloading would not move it.
-A simulated node that accepts half of the bodies of four stores 1.08 times the mean.
+A simulated node that accepts half of the bodies of four stores 1.08 times the mean. In two short real runs, the fullest healthy node had 1.06 and 1.10 times the mean. Those are too small to show the original skew.
 
 ## Spam on the bad day
 

@@ -16,7 +16,7 @@ Five rules had grown around that: two age limits, a count limit, a window with p
 | | Gossip on heartbeats | Chosen. No request, no bytes for a healthy partition, and at most 64 limits per heartbeat. From one node, partners reach 16 nodes in 2 hops, 150 in 4 and 1,000 in 5 |
 | What do they learn? | An admitted share | Rejected on paper: it needs the offered rate, which only admitted mail can report, and a surge exceeds it |
 | | A rate, with a token bucket per writer | Chosen. The bucket starts at a random debt and admits at 0, so 1,000 writers together follow 20/s from the start (`CreditBalanceTest`) |
-| Who publishes? | Only the leader | It is usually one of the slow members, and silent. A healthy follower therefore grants 0, and a leader overrides that |
+| Who publishes? | Only the leader | It is usually one of the slow members, and silent. A follower therefore grants 0, and a leader overrides that |
 
 The new fields are optional and change no replicated result, so they need no format number. An old node neither obeys nor forwards a limit, and keeps its own rules.
 
@@ -50,14 +50,19 @@ Wrong guesses:
 
 ## Whole clusters
 
-`bin/simulate --bad-day 150 --cold`, oldest request in each step of 10 s. Its paused nodes do not count as starved, so they apply at once.
+`bin/simulate --bad-day N --cold`, oldest request in each step of 10 s. Its paused nodes do not count as starved, so they apply at once.
 
-| Build | Steps |
-|---|---|
-| Before | 5; 15; 23; 33; 38; 3 |
-| Credits | 4; 12; 21; 25; 2; 2 |
+| Nodes | Build | Steps |
+|---|---|---|
+| 150 | Before | 5; 15; 23; 33; 38; 3 |
+| 150 | Credits, where only a healthy follower grants 0 | 4; 12; 21; 25; 2; 2 |
+| 300 | The same | 8; 16; 21; 31; 38 |
+| 300 | Any follower does, unless it has just stalled (kept) | 8; 14; 21; 26; 28 |
 
-**That misses 10 s.** The late mail is that of the storm's first seconds, when the slow members run at 3% of a warm node's speed.
+In a cold cluster, the third member counts as slow too. In a trace of one copyset among 300 nodes it said nothing, writers kept admitting 20 requests a second, and the
+oldest was 33 s and rising. With its limit, they admit 109 in all, and the oldest is 17 s.
+
+**That misses 10 s.** Admission closes within 2 s, but the slow members run at 3% of a warm node's speed, and apply 17 of those requests in the next 5 s.
 Without `--cold`, on 50 nodes, healthy writers stay under 4 s in the first step. The 16 s that it reports are the slow nodes' own first window of 128 requests,
 which no saturated partner scores for them.
 
@@ -65,8 +70,21 @@ Twelve real nodes of a quarter core, with data on tmpfs on a busy host, had two 
 writer had closed that copyset within 3 s, and the oldest message still reached 26 to 32 s in four episodes, as without them: the pair committed almost nothing.
 **Admission bounds the queue, but only [cheap acknowledgments](../docs/slow-nodes.md#a-starved-node) drain it.** With both, the oldest message of a bad day on 16 such nodes was 5 to 8 s.
 
+## Other scenarios
+
+One real run each, on four or five nodes of 0.4 cores with data on tmpfs, at an assumed peak of 1,200/s, on a busy host. None is valid, and none has a control run. No read-back found a violation.
+
+| Scenario | Result |
+|---|---|
+| `storm`, 35 s | 99.92% of the mail with a good history at its first attempt, and 89% of all legitimate mail. Delivery p99 1.5 s |
+| `surge`, 35 s | 1,800 to 3,000/s after the first seconds, 2.6% of it spam. Oldest message 2.0 s |
+| `stragglers`, 20 s each | 931, 892 and 1,034/s against an own share of 960 to 984. Oldest message 2.8 s. IMAP p99 failed its verdict, also in the recovery |
+| `flood`, 35 s, with one of four nodes at 10% | Delivery p99 2.7 s through IMAP. No limit was sampled, and the healthy nodes' cutoff stayed at or below 1. Of the other legitimate mail 82% was accepted, but a quarter of it went to the slow node, without a load balancer |
+
 ## Limits
 
+- Around a long pause of one node, the others refused 120 recipients. Probably the resumed leader published a limit before it learned of its successor.
+- While a leader runs b4d3e84c, it publishes no limit and overrides none.
 - Preference is a second of credit. A writer with far less than one delivery a second cannot tell senders apart, so in a large cluster a limited partition refuses almost at random.
 - Nodes get equal parts. With one entry node among 300, the rate needs eight doublings to reach it.
 - A relay that is cut off from a leader delays its row by seconds. Credits do not see that.
