@@ -12,7 +12,7 @@ per message on a shared 2.1 GHz Xeon, whose speed varied by 1.5x between runs. T
 distrust anything smaller. There are 10,000 signatures, and ranges have 500 messages, as those of a backlog do. Body reads and the network are excluded.
 
 The harness also compares every delivery and every range, byte for byte. All were identical for 6,000 legitimate `inbound` messages,
-the 6,046 of the corpus, 3,000 of random HTML and words in six scripts, and 8,000 with damaged headers.
+the 6,046 of the corpus, 3,000 of random HTML and words in six scripts, and 8,000 with damaged headers. So were the hits of over 10,000 searches, through commits.
 
 Two differences are intended. A tag name with a non-ASCII letter is never inline, whereas the low byte of that letter used to count. And
 a header of over 32 KiB now has an excerpt.
@@ -45,6 +45,22 @@ Each change by itself, for `inbound`, as means of three runs on a busier host:
 
 The last change does not touch the analysis, so its 1.6 µs show the noise. In single runs, the two halves of the first change gained about equally.
 
+### On nodes
+
+`bench load --nodes 3 --pin --spam-share 0` at 2,200 messages/s, with data on tmpfs and nodes that were a minute old. The two builds differed only in these classes.
+A profile of 46 s covers the load and the start of its drain. Unchanged work is the unit, because the host's speed varied. The runs were in the order before, after, after, before.
+
+| Samples | Before | After |
+|---|---|---|
+| Scoring, divided by compression | 0.90; 1.50 | 0.81; 0.76 |
+| Analysis with its MIME parse, divided by the index's decompression | 3.12; 3.33 | 2.38; 2.59 |
+| Sorting and writing, likewise | 0.69; 0.76 | 0.61; 0.63 |
+| Both copies, likewise | 1.08; 1.13 | 0.72; 0.81 |
+
+The last run accepted only 860 messages/s and its compiler was still busy, so its 1.50 means nothing. Only the first run passed. The other three exceeded the limit on
+IMAP latency while their nodes were cold, and in two of them the generator lagged. These runs therefore confirm shares, and no throughput. In isolation, the optimizing
+compiler took about as long for both builds (4.8 against 4.6 s in the quietest of three pairs).
+
 ## What stands in the way
 
 The steps are bound by instructions, of which this host runs about 5-8 per nanosecond. A message has about 2,300 words and 370 tags, so each instruction per word costs 0.3 µs.
@@ -53,7 +69,7 @@ The lookup loop had about 75. No function now has more than a tenth of the analy
 
 zstd is 41% of what remains, and [its parameters trade bytes for little CPU](body-compression.md#parameters-within-a-few-percent).
 
-The earlier prototype's 19-26 µs omit MIME, charsets, entities, links, header columns, terms over eight bytes and their order. Marking and locating words, which is
+An earlier vectorized prototype's 19-26 µs omit MIME, charsets, entities, links, header columns, terms over eight bytes and their order. Marking and locating words, which is
 the part that it vectorizes, is now 8% of the index stage and 9-13% of scoring. The Vector API was therefore not tried again. Extracting words with byte permutations
 might save another 15 µs per parse (an estimate), but only with AVX-512 VBMI, so it would need a second implementation.
 
