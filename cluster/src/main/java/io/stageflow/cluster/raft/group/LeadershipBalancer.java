@@ -87,8 +87,9 @@ public final class LeadershipBalancer {
      */
     private boolean abdicate(Leadership leadership, List<Integer> memberIds) {
         Optional<Integer> targetId = memberIds.stream()
-                .filter(id -> !health.isAvoided(id) && leadership.canAbdicateTo(id))
-                .max(Comparator.comparingLong(health::countRecentHeartbeats));
+                .filter(id -> !health.isStarved(id) && !health.isSuspected(id) && leadership.canAbdicateTo(id))
+                .max(Comparator.comparing((Integer id) -> !health.isSlow(id))
+                        .thenComparingInt(health::countRecentHeartbeats));
         targetId.ifPresent(id -> {
             transferCount++;
             leadership.abdicateTo(id);
