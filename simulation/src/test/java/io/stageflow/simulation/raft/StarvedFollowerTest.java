@@ -105,6 +105,7 @@ class StarvedFollowerTest {
         SimulatedMachine<RaftCluster.Node> machine = cluster.nodes.getMachine(1);
         long incarnation = machine.getNode().membership().getIncarnation();
 
+        cluster.damagedLogNodeIds.add(1);
         IntStream.range(0, 20).forEach(_ -> machine.getDisk().flipRandomBit("raft/"));
         restoreCpu(cluster);
 
