@@ -100,6 +100,10 @@ class SlowCopysetTest {
 
     @Test
     void refusesEveryPriorityOnAllNodesSoonAfterTheMajorityIsLost() {
+        assertAllNodesRefuseAfterTwoMembersAreKilled();
+    }
+
+    private void assertAllNodesRefuseAfterTwoMembersAreKilled() {
         listTwoMembers().forEach(nodeId -> fixture.cluster.getMachine(nodeId).kill());
         fixture.simulation.advanceTime(Duration.ofSeconds(2));
         assertThat(fixture.cluster.listRunningNodes())
@@ -113,7 +117,7 @@ class SlowCopysetTest {
         fixture.simulation.advanceTime(Duration.ofSeconds(5));
         assertThat(fixture.sumMetric("raft_node_slow", nodeId -> nodeId == lastMemberId))
                 .isEqualTo(1);
-        refusesEveryPriorityOnAllNodesSoonAfterTheMajorityIsLost();
+        assertAllNodesRefuseAfterTwoMembersAreKilled();
     }
 
     @Test
