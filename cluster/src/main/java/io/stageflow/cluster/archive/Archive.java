@@ -105,7 +105,7 @@ public final class Archive implements RecordArchive {
 
     /**
      * Checks that the store is the cluster's, and returns the ids of all present and former nodes. With
-     * {@code isRepair}, this store becomes the cluster's.
+     * {@code isRepair}, this store becomes the cluster's, unless it belongs to another copy of the cluster.
      */
     public CompletableFuture<List<Integer>> startVerification(boolean isRepair) {
         requireFormat(membership.getMap());

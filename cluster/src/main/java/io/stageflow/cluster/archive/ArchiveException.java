@@ -11,7 +11,10 @@ public final class ArchiveException extends IOException {
         STORE_UNAVAILABLE,
         /** The store refuses the credentials or the operation. */
         ACCESS_DENIED,
-        /** The bucket or directory does not exist, or is not the one that the cluster has archived to. */
+        /**
+         * The bucket or directory does not exist, is not the one that the cluster has archived to, or may belong to
+         * another copy of the cluster.
+         */
         WRONG_STORE,
         /** The bucket keeps deleted objects, and with them the keys of erased records. */
         BUCKET_VERSIONED,

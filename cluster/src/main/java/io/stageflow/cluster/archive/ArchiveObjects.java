@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** The objects of one cluster in a {@link BlobStore}. Every method blocks. Thread-safe. */
 final class ArchiveObjects {
+    static final String MARKER_PREFIX = "store-";
+
     private final BlobStore store;
     private final String root;
     private final LongAdder requestCount = new LongAdder();
@@ -40,6 +42,17 @@ final class ArchiveObjects {
 
     boolean hasMarker(String name) throws IOException {
         return countRequest().getBlob(root + name).isPresent();
+    }
+
+    /** Lists all objects of the cluster. */
+    List<String> listMarkers() throws IOException {
+        return countRequest().listBlobs(root).stream()
+                .filter(name -> name.startsWith(MARKER_PREFIX))
+                .toList();
+    }
+
+    void deleteMarker(String name) throws IOException {
+        countRequest().deleteBlob(root + name);
     }
 
     /** Uploads {@code object}, and returns the step that reads it back. That step does not retain {@code object}. */

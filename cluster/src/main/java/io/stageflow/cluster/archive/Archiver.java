@@ -174,7 +174,7 @@ final class Archiver {
                     nodeId, _ -> new WriterArchiver(context, nodeId, minAge, count -> archivedCount += count)));
             List<WriterArchiver> assigned = List.copyOf(writers.values());
             return Futures.runSequentially(environment, assigned, writer -> writer.updateMarks(lister))
-                    .thenCompose(_ -> new StoreIdentity(context).verifyStore(/* mayRestoreMarker= */ false))
+                    .thenCompose(_ -> new StoreIdentity(context).verifyStore(/* isRepair= */ false))
                     .thenCompose(_ -> runSteps(lister, assigned));
         });
     }

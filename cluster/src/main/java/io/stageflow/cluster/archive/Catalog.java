@@ -6,6 +6,7 @@ import io.stageflow.cluster.archive.format.BlockId;
 import io.stageflow.cluster.archive.format.ObjectName;
 import io.stageflow.cluster.archive.proto.BlockRelease;
 import io.stageflow.cluster.archive.proto.BlockRow;
+import io.stageflow.cluster.archive.proto.StoreRow;
 import io.stageflow.cluster.archive.proto.WriterRow;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
@@ -29,6 +30,7 @@ import java.util.stream.Gatherers;
 final class Catalog {
     static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+    private static final String STORE_KEY = "store";
     private static final ByteString NEW_BLOCK_ROW =
             BlockRow.newBuilder().setGeneration(1).build().toByteString();
 
@@ -53,20 +55,39 @@ final class Catalog {
         return ObjectName.parseName(row.getIndexName()).map(ObjectName.Index.class::cast);
     }
 
-    CompletableFuture<ByteString> readValue(String key, Duration timeout) {
+    private CompletableFuture<ByteString> readValue(String key, Duration timeout) {
         return partitions
                 .readCatalogRow(key, /* includesReleases= */ false, timeout)
                 .thenApply(CatalogRow::getValue);
     }
 
     /** Sets the value of an absent row, and returns the row's value. */
-    CompletableFuture<ByteString> createRow(String key, ByteString value) {
+    private CompletableFuture<ByteString> createRow(String key, ByteString value) {
         return partitions
                 .updateCatalogRow(CatalogUpdate.newBuilder()
                         .setKey(key)
                         .setNewValue(value)
                         .build())
                 .thenApply(CatalogRow::getValue);
+    }
+
+    CompletableFuture<Row<StoreRow>> readStoreRow() {
+        return partitions
+                .readCatalogRow(STORE_KEY, /* includesReleases= */ false, TIMEOUT)
+                .thenApply(row -> new Row<>(decodeStoreRow(row.getValue()), row));
+    }
+
+    /** Returns the row's value, which is not {@code value} if the row existed. */
+    CompletableFuture<StoreRow> createStoreRow(StoreRow value) {
+        return createRow(STORE_KEY, value.toByteString()).thenApply(Catalog::decodeStoreRow);
+    }
+
+    CompletableFuture<Row<StoreRow>> replaceStoreRow(Row<StoreRow> expected, StoreRow value) {
+        return replaceRow(STORE_KEY, expected, value);
+    }
+
+    private static StoreRow decodeStoreRow(ByteString value) {
+        return Codec.decodeTrusted(StoreRow::parseFrom, value.toByteArray());
     }
 
     /** An absent row has the generation 0. */

@@ -41,7 +41,9 @@ final class CatalogTable {
     /** Returns a {@link CommandResult} with the row's value and, if {@code includesReleases}, its first releases. */
     static byte[] readRow(KeyValueReader state, String key, boolean includesReleases) {
         byte[] rowKey = PartitionLayout.createTextKey(STATE_TABLE, STATE_NAME, key);
-        CatalogRow.Builder row = CatalogRow.newBuilder().setValue(readValue(state, rowKey));
+        CatalogRow.Builder row = CatalogRow.newBuilder()
+                .setValue(readValue(state, rowKey))
+                .setRestoreEpochMicros(PartitionLayout.readNumber(state, PartitionLayout.RESTORE_TIME_KEY));
         if (includesReleases) {
             byte[] endKey = rowKey.clone();
             endKey[endKey.length - 1]++; // UTF-8 has no byte 0xFF.

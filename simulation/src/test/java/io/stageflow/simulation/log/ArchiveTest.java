@@ -356,6 +356,42 @@ class ArchiveTest {
     }
 
     @Test
+    void aCloneChangesNothingInTheStoreOfItsOriginal() {
+        List<Element> elements = sendRequests("a", 2, 1000);
+        awaitArchived(elements);
+        restartAsCopies();
+        List<String> objectNames = listObjects("");
+
+        cluster.releaseElements("a", elements);
+        sendRequests("b", 1, 1000);
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(store.decryptRecords()).containsOnlyKeys(listMessageIds(elements));
+        assertThat(cluster.machines.sumMetric("archive_failing")).isEqualTo(3);
+        assertThat(findVerificationFailure(true)).get().asString().contains("another copy of this cluster");
+        assertThat(listObjects("")).isEqualTo(objectNames);
+    }
+
+    @Test
+    void aRestoredClusterTakesOverAStoreWhoseMarkerWasDeleted() {
+        List<Element> elements = sendRequests("a", 2, 1000);
+        awaitArchived(elements);
+        restartAsCopies();
+        assertThat(listMarkers()).hasSize(1);
+        String originalMarker = listMarkers().getFirst();
+        store.removeBlob(originalMarker);
+        assertThat(findVerificationFailure(false)).get().asString().contains("copies of data directories");
+
+        assertThat(findVerificationFailure(true)).isEmpty();
+        cluster.releaseElements("a", elements.subList(0, 1));
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(store.decryptRecords()).containsOnlyKeys(listMessageIds(elements.subList(1, 2)));
+        assertThat(listMarkers()).singleElement().isNotEqualTo(originalMarker);
+        assertThat(cluster.machines.sumMetric("archive_failing")).isZero();
+    }
+
+    @Test
     void recoversACatalogThatWasRolledBack() {
         List<Element> elements = sendRequests("a", 3, 1000);
         awaitArchived(elements);
@@ -403,6 +439,25 @@ class ArchiveTest {
         assertThat(verifyArchive(false))
                 .extracting(Archive.Verification::recordCount)
                 .containsExactly(BlockId.SEQUENCE_COUNT - 1, 101);
+    }
+
+    private void restartAsCopies() {
+        cluster.machines.listMachines().forEach(SimulatedMachine::kill);
+        cluster.machines.startNodes();
+        cluster.initialMap
+                .nodes()
+                .keySet()
+                .forEach(nodeId ->
+                        cluster.machines.getNode(nodeId).getKeyedClient().setCopyEpochMicros(1 + nodeId));
+        cluster.awaitReady();
+    }
+
+    private Optional<Throwable> findVerificationFailure(boolean isRepair) {
+        return cluster.findFailure(node -> node.findArchive().orElseThrow().startVerification(isRepair));
+    }
+
+    private List<String> listMarkers() {
+        return listObjects("").stream().filter(name -> name.contains("/store-")).toList();
     }
 
     private List<Integer> listHolderIds(Element element) {
