@@ -35,6 +35,10 @@ record ChangeNumbers(Map<String, String> valuesByServerId) {
                 .toList());
     }
 
+    boolean containsChange(String value) {
+        return containsChanges(parseValues(List.of(value)));
+    }
+
     boolean containsChanges(ChangeNumbers other) {
         return mergeWith(other).equals(this);
     }

@@ -32,6 +32,10 @@ final class LdapFreshness {
     private final String firstUrl;
     private final SharedValue sharedValue;
     private final Set<String> urlsWithChangeNumber = new TreeSet<>();
+
+    /** The accepted change numbers that the first server has shown since the last {@link #shareChanges}. */
+    private final Set<String> recoveredChangeNumbers = new TreeSet<>();
+
     private ChangeNumbers newestChanges = ChangeNumbers.NONE;
     private ChangeNumbers requiredChanges = ChangeNumbers.NONE;
     private volatile @Nullable LdapChangeRecord sharedRecord;
@@ -64,6 +68,11 @@ final class LdapFreshness {
                         .containsChanges(changes.isEmpty() ? newestChanges : required)) {
             return Verdict.BEHIND;
         }
+        if (url.equals(firstUrl)) {
+            known.getAcceptedChangeNumbersList().stream()
+                    .filter(changes::containsChange)
+                    .forEach(recoveredChangeNumbers::add);
+        }
         return url.equals(firstUrl)
                         || known.getTrustsReplicas()
                         || (!changes.isEmpty() && urlsWithChangeNumber.contains(firstUrl))
@@ -77,14 +86,28 @@ final class LdapFreshness {
 
     /** Exchanges the known changes with the other nodes. Blocks. */
     void shareChanges(boolean usesFirstServer) {
-        updateRecord(builder -> builder.setTrustsReplicas(builder.getTrustsReplicas() && !usesFirstServer));
+        Set<String> recovered = removeRecoveredChangeNumbers();
+        updateRecord(builder -> {
+            List<String> accepted = builder.getAcceptedChangeNumbersList().stream()
+                    .filter(value -> !recovered.contains(value))
+                    .toList();
+            builder.clearAcceptedChangeNumbers()
+                    .addAllAcceptedChangeNumbers(accepted)
+                    .setTrustsReplicas(builder.getTrustsReplicas() && !usesFirstServer);
+        });
     }
 
-    /** Stops requiring the known changes that {@code serverChanges} lacks. Blocks. */
+    private synchronized Set<String> removeRecoveredChangeNumbers() {
+        Set<String> recovered = Set.copyOf(recoveredChangeNumbers);
+        recoveredChangeNumbers.clear();
+        return recovered;
+    }
+
+    /** Stops requiring the known changes that {@code serverChanges} lacks, until the first server has them. Blocks. */
     void acceptServer(ChangeNumbers serverChanges) {
         updateRecord(builder -> builder.clearAcceptedChangeNumbers()
                 .addAllAcceptedChangeNumbers(builder.getNewestChangeNumbersList().stream()
-                        .filter(value -> !serverChanges.containsChanges(ChangeNumbers.parseValues(List.of(value))))
+                        .filter(value -> !serverChanges.containsChange(value))
                         .toList())
                 .setTrustsReplicas(true));
     }

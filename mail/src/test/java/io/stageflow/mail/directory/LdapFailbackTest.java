@@ -145,6 +145,27 @@ class LdapFailbackTest {
     }
 
     @Test
+    void requiresWaivedChangesAgainOnceTheFirstServerHasShownThem() throws Exception {
+        try (InMemoryDirectoryServer first = startServer();
+                InMemoryDirectoryServer second = startServer();
+                LdapServers servers = createServers(first, second)) {
+            first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 2");
+            second.add("dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1");
+            servers.probeServers(PROBE);
+            first.shutDown(true);
+            servers.acceptServers();
+            assertThat(readServerName(servers)).isEqualTo("second");
+            first.startListening();
+            servers.probeServers(PROBE);
+            assertThat(readServerName(servers)).isEqualTo("first");
+
+            first.shutDown(true);
+
+            assertThatThrownBy(() -> readServerName(servers)).hasMessageContaining("accept-servers");
+        }
+    }
+
+    @Test
     void usesNoStalledReplicaAfterTheFirstServerFails() throws Exception {
         try (InMemoryDirectoryServer first = startServer();
                 InMemoryDirectoryServer second = startServer();

@@ -2,6 +2,7 @@ package io.stageflow.mail.directory;
 
 import static io.stageflow.mail.directory.FileUserStoreTest.ANN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -9,6 +10,8 @@ import com.google.protobuf.ByteString;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.Modification;
 import com.unboundid.ldap.sdk.ModificationType;
+import com.unboundid.ldap.sdk.SearchRequest;
+import com.unboundid.ldap.sdk.SearchScope;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.TestProcess;
 import io.stageflow.mail.directory.UserDirectory.Account;
@@ -24,6 +27,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -176,6 +180,40 @@ class LdapUserStoreTest {
                             .join())
                     .as("permanent refusal of a user that only the replica lacks")
                     .isFalse();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "LD1", message = "lookup after a crash of the server")
+    void usesAServerThatCrashedAfterADeletion() throws Exception {
+        assertLookupAfterACrash("");
+    }
+
+    @Test
+    void usesACrashedServerThatWritesEveryCheckpoint() throws Exception {
+        assertLookupAfterACrash("syncprov-checkpoint 1 1");
+    }
+
+    private void assertLookupAfterACrash(String directive) throws Exception {
+        Server server = new Server("moduleload syncprov");
+        Path entryFile = Files.writeString(server.serverDirectory.resolve("bob.ldif"), formatUser("bob") + "\n");
+        // -w stores a contextCSN, as any earlier checkpoint does.
+        TestProcess.runCommand(
+                "/usr/sbin/slapadd", "-w", "-f", server.configurationFile.toString(), "-l", entryFile.toString());
+        Files.writeString(server.configurationFile, "overlay syncprov\n" + directive + "\n", StandardOpenOption.APPEND);
+        try (LdapServers servers =
+                new LdapServers(List.of(server.url), null, "o=test", change -> change.apply(ByteString.EMPTY))) {
+            try (TestProcess _ = server.startProcess();
+                    LDAPConnection administrator = server.connectAdministrator()) {
+                administrator.delete("cn=bob,o=test");
+                servers.runOperation(pool -> pool.getEntry("cn=ann,o=test"));
+            }
+            try (TestProcess _ = server.startProcess()) {
+                servers.probeServers(new SearchRequest("o=test", SearchScope.BASE, "(objectClass=*)"));
+                assertThatCode(() -> servers.runOperation(pool -> pool.getEntry("cn=ann,o=test")))
+                        .as("lookup after a crash of the server")
+                        .doesNotThrowAnyException();
+            }
         }
     }
 

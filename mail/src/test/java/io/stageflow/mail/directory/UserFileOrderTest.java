@@ -228,6 +228,51 @@ class UserFileOrderTest {
         assertThat(values).isSorted().doesNotHaveDuplicates();
     }
 
+    @Test
+    void separatesUsersWithoutAPassword() throws IOException {
+        TestNode node = startNode(DISABLED_BOB);
+        cluster.deliverMessage(BOB);
+        node.loadFile();
+        node.loadFile(DISABLED_BOB);
+        node.assertUnavailable(BOB);
+    }
+
+    @Test
+    void separatesUsersWithTheSameInitialPasswordHash() throws IOException {
+        TestNode node = startNode(formatUser(BOB, "initial"));
+        cluster.deliverMessage(BOB);
+        node.loadFile(formatUser(BOB, "first"));
+        node.attachMailbox(BOB, BOB);
+        node.loadFile();
+        node.loadFile(formatUser(BOB, "initial"));
+        assertThat(node.logIn(BOB, "initial")).isNotEqualTo(BOB);
+    }
+
+    @Test
+    void givesAFormerUserNoNewMailboxOnAnOutdatedNode() throws IOException {
+        TestNode current = startNode(formatUser(BOB, "first"));
+        TestNode outdated = startNode(formatUser(BOB, "first"));
+        current.loadFile(formatUser(BOB, "second"));
+        current.detachMailbox(BOB);
+        String mailbox = current.logIn(BOB, "second");
+        cluster.deliverMessage(mailbox);
+
+        assertThatThrownBy(() -> outdated.logIn(BOB, "first")).hasCauseInstanceOf(UnavailableException.class);
+        assertThatThrownBy(() -> outdated.detachMailbox(BOB)).hasMessageContaining("has a newer line");
+        assertThat(current.logIn(BOB, "second")).isEqualTo(mailbox).isNotEqualTo(BOB);
+    }
+
+    @Test
+    void refusesADetachOnANodeWithAFormerUser() throws IOException {
+        TestNode current = startNode(formatUser(BOB, "first"));
+        TestNode outdated = startNode(formatUser(BOB, "first"));
+        current.loadFile();
+        current.loadFile(formatUser(BOB, "second"));
+        String mailbox = current.logIn(BOB, "second");
+        assertThatThrownBy(() -> outdated.detachMailbox(BOB)).hasMessageContaining("has a newer line");
+        assertThat(current.logIn(BOB, "second")).isEqualTo(mailbox);
+    }
+
     private TestNode startNode(String... lines) throws IOException {
         return new TestNode(cluster, testDirectory, lines);
     }
