@@ -33,7 +33,8 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
             }
             throw failure;
         }
-        throw new AssertionError("The test of issue=%s passed. Remove @ExpectedFailure and the README's known issue."
-                .formatted(expected.issue()));
+        throw new AssertionError(
+                "The test of issue=%s passed. Remove @ExpectedFailure and its entry in known-issues.md."
+                        .formatted(expected.issue()));
     }
 }

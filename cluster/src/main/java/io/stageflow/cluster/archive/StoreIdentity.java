@@ -1,7 +1,6 @@
 package io.stageflow.cluster.archive;
 
 import io.stageflow.cluster.archive.proto.StoreRow;
-import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,43 +24,35 @@ record StoreIdentity(ArchiveContext context) {
                         .build();
                 return context.catalog().replaceStoreRow(row, restored).thenCompose(_ -> verifyStore(isRepair));
             }
-            if (!row.value().getMarkerName().isEmpty()) {
-                return verifyMarker(row.value().getMarkerName(), isRepair);
+            String name = row.value().getMarkerName();
+            if (name.isEmpty() && row.value().getRestoreEpochMicros() == 0) {
+                return createFirstMarker(row.value());
             }
-            if (row.value().getRestoreEpochMicros() == 0) {
-                return createFirstMarker(row);
-            }
-            return isRepair
-                    ? adoptUnusedStore(row)
-                    : CompletableFuture.failedFuture(createRefusal(
-                            "this cluster was started from copies of data directories, so the store may belong to the"
-                                    + " original; run `archive verify --repair`"));
+            return context.runBlocking(
+                            () -> !name.isEmpty() && context.objects().hasMarker(name))
+                    .thenCompose(hasMarker -> {
+                        if (hasMarker) {
+                            return CompletableFuture.completedFuture(true);
+                        }
+                        return isRepair
+                                ? adoptUnusedStore(row)
+                                : CompletableFuture.failedFuture(createRefusal(describeAbsence(name)));
+                    });
         });
     }
 
-    private CompletableFuture<Boolean> verifyMarker(String name, boolean mayRestoreMarker) {
-        return context.runBlocking(() -> {
-            if (context.objects().hasMarker(name)) {
-                return true;
-            }
-            if (!mayRestoreMarker) {
-                throw createRefusal(
-                        "the store lacks object=" + context.objects().getRoot() + name
-                                + ", so it is not the one that this cluster has archived to");
-            }
-            requireNoMarker();
-            context.objects().putMarker(name);
-            return true;
-        });
+    private String describeAbsence(String markerName) {
+        return markerName.isEmpty()
+                ? "this cluster was started from copies of data directories, so the store may belong to the original;"
+                        + " run `archive verify --repair`"
+                : "the store lacks object=%s%s, so it is not the one that this cluster has archived to"
+                        .formatted(context.objects().getRoot(), markerName);
     }
 
     /** Of the nodes that do this at the same time, all but one delete their markers again. */
-    private CompletableFuture<Boolean> createFirstMarker(Catalog.Row<StoreRow> row) {
-        StoreRow created = addMarkerName(row.value());
-        return context.runBlocking(() -> {
-                    context.objects().putMarker(created.getMarkerName());
-                    return true;
-                })
+    private CompletableFuture<Boolean> createFirstMarker(StoreRow absentRow) {
+        StoreRow created = addMarkerName(absentRow);
+        return putMarker(created)
                 .thenCompose(_ -> context.catalog().createStoreRow(created))
                 .thenCompose(committed -> context.runBlocking(() -> {
                     if (!committed.equals(created)) {
@@ -72,26 +63,34 @@ record StoreIdentity(ArchiveContext context) {
                 .thenCompose(_ -> verifyStore(/* isRepair= */ false));
     }
 
-    /** The row precedes the marker, so that a repetition does not take that marker for another cluster's. */
+    /**
+     * The marker is new, so that nodes which still name the former store stop. The row precedes it, so that a
+     * repetition does not take it for another cluster's.
+     */
     private CompletableFuture<Boolean> adoptUnusedStore(Catalog.Row<StoreRow> row) {
+        StoreRow adopted = addMarkerName(row.value());
         return context.runBlocking(() -> {
-                    requireNoMarker();
+                    List<String> names = context.objects().listMarkers();
+                    if (!names.isEmpty()) {
+                        throw createRefusal(describeOtherMarkers(names));
+                    }
                     return true;
                 })
-                .thenCompose(_ -> context.catalog().replaceStoreRow(row, addMarkerName(row.value())))
-                .thenCompose(
-                        committed -> verifyMarker(committed.value().getMarkerName(), /* mayRestoreMarker= */ true));
+                .thenCompose(_ -> context.catalog().replaceStoreRow(row, adopted))
+                .thenCompose(_ -> putMarker(adopted));
     }
 
-    /** Blocks. */
-    private void requireNoMarker() throws IOException {
-        List<String> names = context.objects().listMarkers();
-        if (!names.isEmpty()) {
-            throw createRefusal(
-                    ("objects=%s in directory=%s mark the store as that of another copy of this cluster; set"
-                                    + " another archive.url, or delete them if that cluster is gone for good")
-                            .formatted(names, context.objects().getRoot()));
-        }
+    private String describeOtherMarkers(List<String> names) {
+        return ("objects=%s in directory=%s mark the store as a former one, or as that of another copy of this cluster;"
+                        + " set another archive.url, or delete them if no other cluster uses the store")
+                .formatted(names, context.objects().getRoot());
+    }
+
+    private CompletableFuture<Boolean> putMarker(StoreRow row) {
+        return context.runBlocking(() -> {
+            context.objects().putMarker(row.getMarkerName());
+            return true;
+        });
     }
 
     private StoreRow addMarkerName(StoreRow row) {

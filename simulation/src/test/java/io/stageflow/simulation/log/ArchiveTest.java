@@ -356,6 +356,23 @@ class ArchiveTest {
     }
 
     @Test
+    void refusesTheFormerStoreAfterARepairOfAnother() {
+        awaitArchived(sendRequests("a", 1, 1000));
+        cluster.archiveSettings =
+                Optional.of(new ArchiveSettings(new SimulatedBlobStore(cluster.simulation, 2), MIN_AGE));
+        restartMachine(cluster.machines.getMachine(0));
+        assertThat(findVerificationFailure(true)).isEmpty();
+        assertThat(verifyArchive(true).getFirst().problems()).isEmpty();
+        List<String> objectNames = listObjects("");
+
+        cluster.sendRequests(1, List.of("b"), 1, 1000);
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(listObjects("")).isEqualTo(objectNames);
+        assertThat(cluster.machines.sumMetric("archive_failing")).isEqualTo(2);
+    }
+
+    @Test
     void aCloneChangesNothingInTheStoreOfItsOriginal() {
         List<Element> elements = sendRequests("a", 2, 1000);
         awaitArchived(elements);
