@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class LdapFreshness {
     enum Verdict {
         CURRENT,
-        /** A replica that cannot be compared with the first server. It may lack entries and members. */
+        /** A server that cannot be compared with the others. It may lack entries and members. */
         UNKNOWN,
         BEHIND
     }
@@ -72,10 +72,13 @@ final class LdapFreshness {
             known.getAcceptedChangeNumbersList().stream()
                     .filter(changes::containsChange)
                     .forEach(recoveredChangeNumbers::add);
+            // A new server has no contextCSN until it is filled.
+            boolean mayBeRefilling = !urlsWithChangeNumber.isEmpty()
+                    && !urlsWithChangeNumber.contains(url)
+                    && !known.getUrlWithoutChangeNumber().equals(url);
+            return mayBeRefilling ? Verdict.UNKNOWN : Verdict.CURRENT;
         }
-        return url.equals(firstUrl)
-                        || known.getTrustsReplicas()
-                        || (!changes.isEmpty() && urlsWithChangeNumber.contains(firstUrl))
+        return known.getTrustsReplicas() || (!changes.isEmpty() && urlsWithChangeNumber.contains(firstUrl))
                 ? Verdict.CURRENT
                 : Verdict.UNKNOWN;
     }
@@ -104,11 +107,13 @@ final class LdapFreshness {
     }
 
     /** Stops requiring the known changes that {@code serverChanges} lacks, until the first server has them. Blocks. */
-    void acceptServer(ChangeNumbers serverChanges) {
+    void acceptServer(String url, ChangeNumbers serverChanges) {
         updateRecord(builder -> builder.clearAcceptedChangeNumbers()
                 .addAllAcceptedChangeNumbers(builder.getNewestChangeNumbersList().stream()
                         .filter(value -> !serverChanges.containsChange(value))
                         .toList())
+                .setUrlWithoutChangeNumber(
+                        url.equals(firstUrl) && serverChanges.isEmpty() ? url : builder.getUrlWithoutChangeNumber())
                 .setTrustsReplicas(true));
     }
 

@@ -324,8 +324,8 @@ final class LdapLookup {
 
     private void requireCurrentServers() throws IOException {
         if (hasUncertainSource) {
-            throw new IOException("the first LDAP server does not answer, and no contextCSN shows that its replica is"
-                    + " current; if it is, run `directory accept-servers`");
+            throw new IOException("no contextCSN shows that the LDAP server in use is current;"
+                    + " if it is, run `directory accept-servers`");
         }
     }
 

@@ -76,6 +76,14 @@ final class LdapServers implements AutoCloseable {
             connectionCount.incrementAndGet();
         }
 
+        private void tryCheckFreshness() {
+            try {
+                checkFreshness();
+            } catch (LDAPException failure) {
+                LOGGER.debug("The check of url={} failed with resultCode={}", url, failure.getResultCode());
+            }
+        }
+
         /** Returns whether the server is known to be current, and throws if it is behind. */
         boolean checkFreshness() throws LDAPException {
             Judgment last = judgment;
@@ -85,8 +93,12 @@ final class LdapServers implements AutoCloseable {
                 long startNanos = System.nanoTime();
                 int count = connectionCount.get();
                 ChangeNumbers required = freshness.getRequiredChanges();
-                last = new Judgment(
-                        freshness.judgeServer(url.toString(), readChangeNumbers(pool), required), startNanos, count);
+                ChangeNumbers changes = readChangeNumbers(pool);
+                if (changes.isEmpty() && this == servers.getFirst() && !hasReadReplicas) {
+                    servers.stream().skip(1).forEach(Server::tryCheckFreshness);
+                    hasReadReplicas = true;
+                }
+                last = new Judgment(freshness.judgeServer(url.toString(), changes, required), startNanos, count);
                 judgment = last;
             }
             if (last.verdict() == LdapFreshness.Verdict.BEHIND) {
@@ -114,6 +126,10 @@ final class LdapServers implements AutoCloseable {
     private final String baseName;
     private final LdapFreshness freshness;
     private volatile int preferredIndex;
+
+    /** Only the replicas show whether a first server without a contextCSN should have one. Later, the probes do. */
+    private volatile boolean hasReadReplicas;
+
     private volatile long lastFailureNanos = System.nanoTime();
 
     LdapServers(List<String> urls, BindRequest bindRequest, String baseName, LdapFreshness.SharedValue sharedValue)
@@ -227,7 +243,7 @@ final class LdapServers implements AutoCloseable {
         for (int offset = 0; offset < servers.size(); offset++) {
             Server server = servers.get((preferredIndex + offset) % servers.size());
             try {
-                freshness.acceptServer(readChangeNumbers(server.pool));
+                freshness.acceptServer(server.url.toString(), readChangeNumbers(server.pool));
                 servers.forEach(other -> other.judgment = null);
                 return;
             } catch (LDAPException failure) {

@@ -65,6 +65,27 @@ class LdapFailbackTest {
         }
     }
 
+    /** It may be refilling or hide the attribute, which only the operator knows. */
+    @Test
+    void doubtsANewFirstServerWithoutAChangeNumberUntilItIsAccepted() throws Exception {
+        try (InMemoryDirectoryServer first = startServer();
+                InMemoryDirectoryServer second = startServer();
+                LdapServers servers = createServers(first, second);
+                LdapServers laterProcess = createServers(first, second)) {
+            first.add("dn: o=test", "objectClass: top", "cn: first");
+            second.add("dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1");
+            assertThat(isCurrent(servers))
+                    .as("trust in a first server that may be refilling")
+                    .isFalse();
+
+            servers.acceptServers();
+            servers.probeServers(PROBE);
+
+            assertThat(isCurrent(servers)).isTrue();
+            assertThat(isCurrent(laterProcess)).isTrue();
+        }
+    }
+
     @Test
     void skipsARefillingFirstServerAfterAStart() throws Exception {
         try (InMemoryDirectoryServer first = startServer();
@@ -204,6 +225,11 @@ class LdapFailbackTest {
 
     private static String readServerName(LdapServers servers) throws IOException {
         return servers.runOperation(pool -> pool.getEntry("o=test").getAttributeValue("cn"));
+    }
+
+    private static boolean isCurrent(LdapServers servers) throws IOException {
+        return LdapServers.runOnAny(List.of(servers), pool -> pool.getEntry("o=test"))
+                .isCurrent();
     }
 
     private LdapServers createServers(InMemoryDirectoryServer first, InMemoryDirectoryServer second)
