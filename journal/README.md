@@ -8,6 +8,8 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [One priority cutoff](admission-cutoff.md)
 - [Admission under network delay](network-delay.md)
 - [Admission window](admission-window.md)
+- [Credits from a partition's leader](delivery-credits.md)
+- [Admission by cost](admission-by-cost.md)
 - [Whose mail is refused](sender-admission.md)
 - [Refusing and accepting SMTP connections cheaply](smtp-refusal.md)
 - [Scheduling and deferring the index](deferred-scheduling.md)
@@ -22,6 +24,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Balancing unequal nodes](load-balancing.md)
 - [Deciding that a leader is slow](leadership-transfer.md)
 - [Two slow members of one partition](cpu-starved-nodes.md)
+- [A starved node does its irreplaceable work first](irreplaceable-work-first.md)
 - [Reading from two copies in proportion to their speed](replica-selection.md)
 
 ## Graphs
@@ -34,6 +37,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 ## Cluster
 
 - [Fitting MicroRaft into one event loop and one log](raft-integration.md)
+- [Demoting an absent voter](voter-demotion.md)
 - [Node identity and cluster creation](node-identity.md)
 - [Changing the cluster map](map-changes.md)
 - [Splitting partitions, and format versions](partition-splits.md)
@@ -41,6 +45,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [The transport between nodes](transport.md)
 - [Deliveries in a large cluster](delivery-relay.md)
 - [The admin API](admin-api.md)
+- [The admin token, and reporting outages and losses](admin-token.md)
 
 ## Storage
 
@@ -51,6 +56,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Large bodies](large-bodies.md)
 - [What "safe to stop" and "in service" prove](storage-verification.md)
 - [Backup and restore](backup.md)
+- [The archive](archive.md)
 - [Erasure, and work that grows with stored mail](stored-mail-growth.md)
 
 ## Mailboxes and IMAP
@@ -62,12 +68,17 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [IMAP memory, connections and CPU](imap-resources.md)
 - [The cost of FETCH](fetch-cost.md)
 - [The cost of a reader's session](reader-sessions.md)
+- [Overload control for readers](login-storm.md)
+- [IMAP latency on a saturated node](imap-latency.md)
+- [Dividing the mailbox package](mailbox-packages.md)
 - [Envelopes without body reads](header-excerpts.md)
 - [Searching mail that is not indexed yet](search-backlog.md)
 
 ## Accounts and scoring
 
 - [Mail belongs to an account](account-identity.md)
+- [Ids in the user file, and held files](account-ids.md)
+- [LDAP: when in doubt, 451](ldap-doubt.md)
 - [A user file for 40 million users](user-directory.md)
 - [Quotas, TLS and scanners on a real cluster](provider-features.md)
 - [MIME extraction and the signature scan](mime-extraction.md)
@@ -85,6 +96,9 @@ time; [the manual](../README.md#documentation) describes the present product.
 ## Capacity
 
 - [CPU per message](cpu-per-message.md)
+- [Where the time goes](where-the-time-goes.md)
+- [Running a saturated node in cycles](cycles.md)
+- [CPU per byte: scoring, inversion and merges](text-scanning.md)
 - [Threads, batch intervals and JVM options](threads-and-batches.md)
 - [JIT compiler options](jit-options.md)
 - [Memory, threads and idle CPU of a small node](small-nodes.md)
