@@ -101,6 +101,8 @@ final class CpuMeter {
     }
 
     private void reportRepeatedly(NodeEnvironment environment, ThreadPriorities priorities) {
+        // Otherwise a saturated event loop would leave this thread a sixteenth of a starved node.
+        EventLoopPriority.raiseCurrentThread();
         StarvationDetector starvation = environment.getLoadMonitor().starvation;
         long nextSampleNanos = System.nanoTime();
         while (true) {

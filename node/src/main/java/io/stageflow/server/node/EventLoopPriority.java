@@ -28,13 +28,18 @@ public final class EventLoopPriority {
      * bin/node.options the JVM sets theirs.
      */
     static void raisePriority() {
-        NiceSetter setter = MethodHandleProxies.asInterfaceInstance(
-                NiceSetter.class, Libc.findFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT));
-        if (setter.setNiceValue(PRIO_PROCESS, CALLING_THREAD_ID, NICE_VALUE) != 0) {
+        if (!raiseCurrentThread()) {
             LoggerFactory.getLogger(EventLoopPriority.class)
                     .info(
                             "The event loop may not have niceValue={}, so IMAP is slower in an overload; see docs/imap.md",
                             NICE_VALUE);
         }
+    }
+
+    /** Gives the calling thread the event loop's priority, and returns whether the process may. */
+    static boolean raiseCurrentThread() {
+        NiceSetter setter = MethodHandleProxies.asInterfaceInstance(
+                NiceSetter.class, Libc.findFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT));
+        return setter.setNiceValue(PRIO_PROCESS, CALLING_THREAD_ID, NICE_VALUE) == 0;
     }
 }

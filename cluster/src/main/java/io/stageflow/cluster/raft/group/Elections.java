@@ -34,6 +34,8 @@ final class Elections {
     private int timeoutCount;
     private int lastPreVoteTerm;
     private int preVoteHoldTicks;
+    private int lastPreVoteRequesterId;
+    private int preVoteCandidateId;
 
     Elections(
             RaftContext context,
@@ -93,7 +95,9 @@ final class Elections {
             }
             case ELECTION_TRIGGER -> canCampaign() && !hasBetterSuccessor(senderId);
             // Late entries of the previous leader would make this member refuse the vote that follows its pre-vote.
-            case APPEND -> preVoteHoldTicks == 0 || message.getTerm() >= lastPreVoteTerm;
+            // The candidate itself may have won the current term meanwhile.
+            case APPEND ->
+                preVoteHoldTicks == 0 || message.getTerm() >= lastPreVoteTerm || senderId == preVoteCandidateId;
             case QUERY_CHECK -> message.getTerm() == log.getCurrentTerm();
             case APPEND_RESULT, IS_FOLLOWING, QUERY_CONFIRMATION -> true;
             case CONTENT_NOT_SET -> false;
@@ -110,6 +114,7 @@ final class Elections {
         } else if (message.getPreVote().getIsGranted() && message.getTerm() > lastPreVoteTerm) {
             lastPreVoteTerm = message.getTerm();
             preVoteHoldTicks = PRE_VOTE_HOLD_TICKS;
+            preVoteCandidateId = lastPreVoteRequesterId;
         } else if (message.hasVoteRequest()) {
             lastVoteRequest = message.build();
             ticksLeft = drawVotingTicks();
@@ -118,6 +123,7 @@ final class Elections {
 
     /** A member with a longer log than the sender's campaigns at once, because the sender may be unable to win. */
     private boolean admitPreVoteRequest(int senderId, LogPosition lastPosition) {
+        lastPreVoteRequesterId = senderId;
         if (!canVoteFor(senderId, lastPosition)) {
             return false;
         }

@@ -36,6 +36,9 @@ final class FollowerProgress {
         /** The ticks for which a retransmission waits if the follower is slow or silent. 0 after an answer. */
         int retransmissionTicks;
 
+        /** The last entry of the last request, or 0 if that had none. */
+        long sentIndex;
+
         /** Whether the last request could not carry all entries. */
         boolean isCatchingUp;
 

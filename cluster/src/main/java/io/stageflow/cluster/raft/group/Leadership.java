@@ -137,6 +137,7 @@ public final class Leadership {
         }
         contact.sentQuerySequence = querySequence;
         contact.isCatchingUp = false;
+        contact.sentIndex = 0;
         contact.retransmissionTicks = FollowerProgress.SLOW_RETRANSMISSION_TICKS;
         int maxSizeBytes = FollowerProgress.MAX_BATCH_SIZE_BYTES;
         long baseIndex = nextIndex == 1 && prefersStateTransfer(followerId)
@@ -180,7 +181,8 @@ public final class Leadership {
     private void sendBatch(int followerId, AppendEntries.Builder request, List<RaftEntry> entries) {
         Contact contact = followers.getContact(followerId);
         contact.hasEntriesInFlight = true;
-        contact.isCatchingUp = entries.getLast().getIndex() < log.getLastIndex();
+        contact.sentIndex = entries.getLast().getIndex();
+        contact.isCatchingUp = contact.sentIndex < log.getLastIndex();
         context.sendMessage(followerId, createRequest(request.addAllEntries(entries)));
     }
 
@@ -224,13 +226,16 @@ public final class Leadership {
     private void handleResult(int followerId, GroupMessage message) {
         Contact contact = followers.getContact(followerId);
         contact.silentTicks = 0;
-        contact.hasEntriesInFlight = false;
-        contact.retransmissionTicks = 0;
-        if (context.health.isAvoided(followerId)) {
-            // MicroRaft may be waiting for the answer to a retransmission that was not sent.
-            term.cancelBackoff(followerId);
-        }
         AppendResult result = message.getAppendResult();
+        // The answer to an earlier request must not start a second series of requests to a slow follower.
+        if (!context.health.isAvoided(followerId) || !result.getIsSuccess() || result.getIndex() >= contact.sentIndex) {
+            contact.hasEntriesInFlight = false;
+            contact.retransmissionTicks = 0;
+            if (context.health.isAvoided(followerId)) {
+                // MicroRaft may be waiting for the answer to a retransmission that was not sent.
+                term.cancelBackoff(followerId);
+            }
+        }
         if (result.getIsSuccess()) {
             // After a state transfer, the follower has applied entries that this leader never sent to it.
             long appliedIndex = Math.min(result.getRetryIndex() - 1, getCommitIndex());
