@@ -170,10 +170,11 @@ final class ClusterCommand {
 
     @Command(name = "acknowledge-loss", description = "End the notice and the alert for the data that is lost so far.")
     int acknowledgeLoss(@Mixin AdminOptions admin) throws IOException, InterruptedException {
-        List<Integer> silentNodeIds = Stream.of(
-                        admin.sendRequest("POST", "/acknowledge-loss", Map.of(), NodeOperations.Result[].class))
+        NodeOperations.Result<?>[] results =
+                admin.sendRequest("POST", "/acknowledge-loss", Map.of(), NodeOperations.Result[].class);
+        List<Integer> silentNodeIds = Stream.of(results)
                 .filter(result -> result.error() != null)
-                .map(NodeOperations.Result::nodeId)
+                .map(result -> result.nodeId())
                 .toList();
         admin.printResult(
                 Map.of("silent_node_ids", silentNodeIds),
