@@ -99,6 +99,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Where the time goes](where-the-time-goes.md)
 - [Running a saturated node in cycles](cycles.md)
 - [CPU per byte: scoring, inversion and merges](text-scanning.md)
+- [The cost of the state store](state-store-cost.md)
 - [Threads, batch intervals and JVM options](threads-and-batches.md)
 - [JIT compiler options](jit-options.md)
 - [Memory, threads and idle CPU of a small node](small-nodes.md)
@@ -113,6 +114,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [The control layer against 0.1.0](control-layer-runs.md)
 - [300 machines](three-hundred-machines.md)
 - [Overload scenarios after the redesign](overload-runs.md)
+- [Measurements up to b4d3e84c](release-measurements.md)
 - [What each mechanism is worth](ablation.md)
 - [Slow nodes and cluster size on separate machines](separate-machines.md)
 - [Comparing the example with Kafka](kafka-comparison.md)
@@ -121,6 +123,8 @@ time; [the manual](../README.md#documentation) describes the present product.
 
 - [The fault simulation](simulation.md)
 - [Independent fault check](fault-check.md)
+- [Independent check of demotion, the apply backlog and credits](demotion-check.md)
+- [Independent check of the archive, user ids, LDAP and the admin token](check-archive-and-accounts.md)
 - [Tests that were relaxed](relaxed-tests.md)
 - [Which stated limits were bugs](stated-limits.md)
 - [Which limits of time and throughput break a promise](limits-of-time-and-throughput.md)

@@ -19,11 +19,8 @@ public final class FormatVersions {
     /** The archive's catalog and the messages about archived blocks. */
     public static final int ARCHIVE = 5;
 
-    /** Credits that a partition's leader grants to writers. */
-    public static final int DELIVERY_CREDITS = 6;
-
     /** Raft logs with committed entries that are neither applied nor repeated by a checkpoint. */
-    public static final int LAGGING_APPLY = 7;
+    public static final int LAGGING_APPLY = 6;
 
     /** The highest version that this build reads. */
     public static final int NEWEST = LAGGING_APPLY;
