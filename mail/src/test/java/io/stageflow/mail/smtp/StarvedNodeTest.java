@@ -7,6 +7,7 @@ import io.stageflow.core.graph.Source;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -52,16 +54,39 @@ class StarvedNodeTest {
                 clients.add(new TestSmtpClient(server.getLocalAddress(), "127.0.0.2"));
             }
             pauseCount.acquireUninterruptibly(3);
-            assertThat(metrics.listMetrics())
-                    .filteredOn(metric -> metric.name().equals("front_end_refusals"))
-                    .singleElement()
-                    .matches(metric -> metric.supplier().getAsDouble() == 0);
+            assertThat(countRefusals(metrics)).isZero();
 
             mustYieldCpu = false;
             for (TestSmtpClient client : clients) {
                 client.expectCodes(421).close();
             }
         }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB24", message = "refusals while the event loop is behind")
+    void answersSendersWhileTheEventLoopIsBehind() throws IOException, InterruptedException {
+        fixture.source.setCpuStarved(true);
+        Metrics metrics = new Metrics();
+        try (SmtpServer server = createServer(metrics)) {
+            server.start();
+            try (var _ = new TestSmtpClient(server.getLocalAddress(), "127.0.0.2")) {
+                // A loop that answered would ask only once.
+                var _ = pauseCount.tryAcquire(3, 1, TimeUnit.SECONDS);
+                assertThat(countRefusals(metrics))
+                        .as("refusals while the event loop is behind")
+                        .isOne();
+            }
+        }
+    }
+
+    private static double countRefusals(Metrics metrics) {
+        return metrics.listMetrics().stream()
+                .filter(metric -> metric.name().equals("front_end_refusals"))
+                .findFirst()
+                .orElseThrow()
+                .supplier()
+                .getAsDouble();
     }
 
     private SmtpServer createServer(Metrics metrics) {
