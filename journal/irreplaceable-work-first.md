@@ -60,6 +60,8 @@ A trace showed iterations of 2-3 s, then 1.5 s, then 1 s, and an election needs 
 - A leader abdicated to the *other* starved member, which had neither reported that nor become suspected. That group waited 13 s. The target is now the member with the most recent heartbeats,
   both get the entries, and a starved member ignores the trigger while a healthy one could win.
 - Each answer to a retransmission started another series of requests, so a slow follower got every entry twice. It now gets one retransmission per 2 s.
+- A starved voter that had granted a pre-vote held off the entries of that very candidate, which had won meanwhile. That cost 3 s in one trace.
+- With the event loop at nice -12, the CPU meter got a sixteenth of the node, and one detection took 3.3 s. It now has the loop's priority.
 - Not built: campaigning without a pre-vote, since the vote is read in the same iteration as after an abdication; loading classes at the start, which would save a tenth of the loop's time.
 
 ## A quota is enforced at the kernel's tick
@@ -94,6 +96,17 @@ Reading the thread's CPU clock also makes the kernel check the quota, and the lo
 | On a host without idle time, a node that was paused for 200 ms of every 400 became starved: there, what a node can get is measured as what it used | The event loop must wait in a run queue, or for the hypervisor, for half of the time |
 | By reading: on such a host, a node that had shed its work always seemed to need all that it got | Only the used share of a quota, a late loop or a backlog prolong starvation |
 | By reading: a replica that awaits a partner after a restart applied nothing, so a backlog of one entry kept every later segment | A short backlog stays cached, and a long one is applied without a member |
+
+## Other scenarios
+
+One run each, on tmpfs and the same host. None is valid.
+
+| Scenario | Result |
+|---|---|
+| `zone-outage`, nine half-core nodes, 1,500 messages/s, one survivor at 10% for 45 s; before and after the last two changes of the onset | 82.2% and 82.4% accepted. The generator sends a sixth to the starved node, so that is 98.6% and 98.9% of the rest. Unanswered there: 0% and 1.4%. IMAP p99 391 and 281 ms. The oldest message reached 10.9 and 9.0 s at the onset, and stayed below 1 s afterwards. Which mail that was is not known |
+| The same, hit by a stall of the host 3 s before the fault | 60%, and 15 s. The stall had made the partner slow, so the leader did not abdicate; it now does |
+| `stragglers`, five nodes of 0.4 cores, 30 s per phase | 1,942, 1,709 and 1,637 messages/s, between peaks of 2,415 and 2,946: 80%, 71% and 68% of the first. **That is a miss.** The fault-free seconds before the last phase were as slow, so the host is a part of it. In the first 15 s of the slow CPU, the index was still not fully deferred ([KB7](bug-backlog-drains-during-refusals.md)) |
+| A busy neighbor instead of a quota, with 30 times the node's CPU shares | Starved after 5 s, with the meter still at nice 0. No message was older than 0.4 s in samples 3 s apart. It served again 4 s after the neighbor ended |
 
 ## Pauses
 
