@@ -137,7 +137,7 @@ public final class MailApplication implements Application<Envelope> {
                 .addRoutes(services.operations());
         new RetentionSweeper(inventory, retentionRules, new NodeClocks(services.operations())::readClocks).start();
         ImapResources imapResources =
-                new ImapResources(maxImapConnectionCount, nodeSettings.getFrontEndMemoryBytes(), services.metrics());
+                new ImapResources(maxImapConnectionCount, nodeSettings.getFrontEndMemoryBytes(), services.coreLimit(), services.metrics());
         services.runtime().addOutputListener(MailGraph.SCORE_STAGE, (_, _) -> imapResources.recordMessage());
         LoginThrottle loginThrottle = new LoginThrottle(
                 services.runtime(), new KnownClientStore(registry, Thread::startVirtualThread), System::nanoTime);

@@ -6,6 +6,7 @@ import io.stageflow.mail.net.IpRange;
 import java.net.InetAddress;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -33,14 +34,14 @@ public final class ImapResources {
     private final long viewMemoryBytes;
     private final long commandMemoryBytes;
 
-    public ImapResources(int maxConnectionCount, long memoryBytes, Metrics metrics) {
-        this(maxConnectionCount, memoryBytes, System::nanoTime, metrics);
+    public ImapResources(int maxConnectionCount, long memoryBytes, DoubleSupplier coreLimit, Metrics metrics) {
+        this(maxConnectionCount, memoryBytes, coreLimit, System::nanoTime, metrics);
     }
 
-    ImapResources(int maxConnectionCount, long memoryBytes, LongSupplier nanoClock, Metrics metrics) {
+    ImapResources(int maxConnectionCount, long memoryBytes, DoubleSupplier coreLimit, LongSupplier nanoClock, Metrics metrics) {
         this.nanoClock = nanoClock;
         admission =
-                new ReaderAdmission(maxConnectionCount, Runtime.getRuntime().availableProcessors(), nanoClock, metrics);
+                new ReaderAdmission(maxConnectionCount, coreLimit, nanoClock, metrics);
         connections =
                 new FairShareLimiter<>(maxConnectionCount, BASE_CONNECTION_COUNT, Math.ceilDiv(maxConnectionCount, 2));
         long cacheBytes = memoryBytes / 24;

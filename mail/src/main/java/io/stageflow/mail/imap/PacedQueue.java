@@ -28,7 +28,7 @@ final class PacedQueue {
 
     private final FairLifoQueue<Request> requests;
     private final Set<String> waitingOwners = new HashSet<>();
-    private final double minPerSecond;
+    private final DoubleSupplier minPerSecond;
     private final DoubleSupplier headroom;
     private final LongSupplier nanoClock;
     private long lastRefillNanos;
@@ -40,13 +40,13 @@ final class PacedQueue {
 
     /** {@code minPerSecond} applies at any headroom, because other work can cause a delay too. */
     PacedQueue(
-            int capacity, Duration maxFifoWait, double minPerSecond, DoubleSupplier headroom, LongSupplier nanoClock) {
+            int capacity, Duration maxFifoWait, DoubleSupplier minPerSecond, DoubleSupplier headroom, LongSupplier nanoClock) {
         this.requests = new FairLifoQueue<>(Math.ceilDiv(capacity, 2), maxFifoWait);
         this.minPerSecond = minPerSecond;
         this.headroom = headroom;
         this.nanoClock = nanoClock;
         this.lastRefillNanos = nanoClock.getAsLong();
-        this.tokenCount = minPerSecond * BURST_SECONDS;
+        this.tokenCount = minPerSecond.getAsDouble() * BURST_SECONDS;
     }
 
     /**
@@ -109,7 +109,8 @@ final class PacedQueue {
         double elapsedSeconds = (double) (nowNanos - lastRefillNanos) / 1e9;
         lastRefillNanos = nowNanos;
         recentPerSecond *= Math.exp(-elapsedSeconds / SMOOTHING_SECONDS);
-        allowedPerSecond = Math.max(minPerSecond, Math.max(minPerSecond, recentPerSecond) * headroom.getAsDouble());
+        double minRate = minPerSecond.getAsDouble();
+        allowedPerSecond = Math.max(minRate, Math.max(minRate, recentPerSecond) * headroom.getAsDouble());
         tokenCount = Math.min(tokenCount + allowedPerSecond * elapsedSeconds, 1 + allowedPerSecond * BURST_SECONDS);
     }
 

@@ -3,6 +3,7 @@ package io.stageflow.mail.imap;
 import io.stageflow.control.admission.FairLifoQueue;
 import io.stageflow.core.metrics.Metrics;
 import java.time.Duration;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -27,12 +28,16 @@ final class ReaderAdmission {
     final PacedQueue sessions;
     final PacedQueue commands;
 
-    ReaderAdmission(int maxConnectionCount, int coreCount, LongSupplier nanoClock, Metrics metrics) {
+    /**
+     * {@code coreLimit} is the node's CPU quota or its number of processors. The measured CPU would not do: on a host
+     * without idle time it equals the used CPU, so it would fall with the rates that it sets.
+     */
+    ReaderAdmission(int maxConnectionCount, DoubleSupplier coreLimit, LongSupplier nanoClock, Metrics metrics) {
         load = new ReaderLoad(nanoClock);
         sessions = new PacedQueue(
                 Math.ceilDiv(maxConnectionCount, 2),
                 FairLifoQueue.BURST_WAIT,
-                MIN_SESSIONS_PER_CORE_SECOND * coreCount,
+                () -> MIN_SESSIONS_PER_CORE_SECOND * coreLimit.getAsDouble(),
                 () -> load.computeHeadroom(SESSION_DELAY_NANOS),
                 nanoClock);
         // A connection has one command at a time, so the limit of connections bounds this queue, and a wait slows its
@@ -40,7 +45,7 @@ final class ReaderAdmission {
         commands = new PacedQueue(
                 Integer.MAX_VALUE,
                 TIMEOUT,
-                MIN_COMMANDS_PER_CORE_SECOND * coreCount,
+                () -> MIN_COMMANDS_PER_CORE_SECOND * coreLimit.getAsDouble(),
                 () -> load.computeHeadroom(COMMAND_DELAY_NANOS),
                 nanoClock);
         registerMetrics("session", sessions, metrics);

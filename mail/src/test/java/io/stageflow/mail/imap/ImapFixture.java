@@ -57,7 +57,7 @@ final class ImapFixture implements AutoCloseable {
 
     final AtomicLong clockOffsetNanos = new AtomicLong();
     final ImapResources resources =
-            new ImapResources(200, 12 << 20, () -> System.nanoTime() + clockOffsetNanos.get(), new Metrics());
+            new ImapResources(200, 12 << 20, () -> 1, () -> System.nanoTime() + clockOffsetNanos.get(), new Metrics());
     volatile SslContext tlsContext;
     volatile long quotaBytes;
     /** Each iteration of the event loop takes one permit. */

@@ -25,8 +25,11 @@ class ReaderAdmissionTest {
 
     private final EmbeddedChannel timers = new EmbeddedChannel();
     private long nowMillis;
+    private double coreLimit = 1;
+    private int commandMillis = 1;
+    private int messageMillis = 1;
     private final ReaderAdmission admission =
-            new ReaderAdmission(100_000, 1, () -> nowMillis * 1_000_000, new Metrics());
+            new ReaderAdmission(100_000, () -> coreLimit, () -> nowMillis * 1_000_000, new Metrics());
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private long queuedMillis;
     private long foreignDelayMillis;
@@ -86,6 +89,26 @@ class ReaderAdmissionTest {
     }
 
     @Test
+    void minimumRatesFollowTheCoreLimit() {
+        coreLimit = 0.2;
+        foreignDelayMillis = 500;
+        runLoad(0, 1000, 1000);
+        assertThat(sessionCount).isBetween(4 * MEASURED_SECONDS, 6 * MEASURED_SECONDS);
+        assertThat(commandCount).isBetween(49 * MEASURED_SECONDS, 51 * MEASURED_SECONDS);
+    }
+
+    /** Before compilation, work takes twice the CPU. The minimum of a whole core would then take all of it. */
+    @Test
+    void morningPeakLeavesMailItsShareOfAColdQuarterCore() {
+        coreLimit = 0.25;
+        commandMillis = messageMillis = 8;
+        runLoad(50, 130, 0);
+        assertThat(messageCount).isGreaterThan(45 * MEASURED_SECONDS);
+        assertThat(commandCount).isGreaterThan(50 * MEASURED_SECONDS);
+        assertThat(queuedMillis).isLessThan(500);
+    }
+
+    @Test
     void oneAddressLeavesHalfOfTheRateToOthers() {
         for (int index = 0; index < 10_000; index++) {
             var _ = admission.sessions.admitRequest("flood", timers.eventLoop());
@@ -108,7 +131,7 @@ class ReaderAdmissionTest {
             }
             advanceClock();
             if (countArrivals(messageRate) > 0 && queuedMillis < MAIL_DELAY_MILLIS) {
-                queuedMillis++;
+                queuedMillis += messageMillis;
                 messageCount++;
                 admission.load.recordMessage();
             }
@@ -155,7 +178,8 @@ class ReaderAdmissionTest {
         for (int index = 0; index < OPERATIONS_PER_COMMAND; index++) {
             admission.load.recordOperation();
         }
-        admission.load.recordHandOff((queuedMillis++ + foreignDelayMillis) * 1_000_000);
+        admission.load.recordHandOff((queuedMillis + foreignDelayMillis) * 1_000_000);
+        queuedMillis += commandMillis;
         commandCount++;
     }
 

@@ -11,6 +11,7 @@ import io.stageflow.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 
 /** What a program adds to a node: a graph, and the front ends that feed and read it. */
 public interface Application<I> {
@@ -19,7 +20,7 @@ public interface Application<I> {
         Application<?> createApplication(Settings settings, NodeSettings nodeSettings) throws IOException;
     }
 
-    /** What the front ends of a running node use. */
+    /** What the front ends of a running node use. A CPU quota can make {@code coreLimit} a fraction. */
     record Services<I>(
             GraphRuntime<I> runtime,
             EventLoopGroup eventLoopGroup,
@@ -27,7 +28,8 @@ public interface Application<I> {
             AdminServer adminServer,
             NodeOperations operations,
             RequestLookup requests,
-            KeyDirectory keys) {}
+            KeyDirectory keys,
+            DoubleSupplier coreLimit) {}
 
     Graph<I> createGraph() throws IOException;
 

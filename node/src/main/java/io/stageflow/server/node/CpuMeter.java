@@ -41,6 +41,7 @@ final class CpuMeter {
     private double quotaUtilization;
     private double utilization;
     private double availableCores = Runtime.getRuntime().availableProcessors();
+    private volatile double coreLimit = Runtime.getRuntime().availableProcessors();
     private long failureCount;
     private int eventLoopThreadId;
     private long lastWaitNanos;
@@ -64,6 +65,11 @@ final class CpuMeter {
         Thread.ofPlatform().name("cpu-meter").daemon().start(() -> reportRepeatedly(environment, priorities));
     }
 
+    /** Returns the cores that the quota and the affinity allow, whatever other processes use. Thread-safe. */
+    double getCoreLimit() {
+        return coreLimit;
+    }
+
     /** Returns the utilization since the previous call. */
     double measureUtilization(long nowNanos) throws IOException {
         measureAvailableCores(nowNanos);
@@ -80,6 +86,8 @@ final class CpuMeter {
         ThreadStatus process = ThreadStatus.readStatus(processDirectory);
         Set<String> cpuNames = limits.readAllowedCpus();
         Sample sample = new Sample(nowNanos, cpuNames, limits.readIdleTicks(cpuNames), process.cpuTicks());
+        double quotaCores = limits.readQuotaCores();
+        coreLimit = Math.min(quotaCores, cpuNames.size());
         Sample previous = lastSample;
         lastSample = sample;
         if (previous == null || !previous.cpuNames().equals(cpuNames)) {
@@ -89,7 +97,7 @@ final class CpuMeter {
         double elapsedTicks = ThreadStatus.TICKS_PER_SECOND * (double) (nowNanos - previous.timeNanos()) / 1e9;
         long usedTicks = sample.processTicks() - previous.processTicks();
         // Time that other processes or the hypervisor took is neither used nor idle. The counters round down.
-        double quotaTicks = limits.readQuotaCores() * elapsedTicks;
+        double quotaTicks = quotaCores * elapsedTicks;
         double availableTicks = Math.clamp(
                 (double) (usedTicks + sample.idleTicks() - previous.idleTicks()),
                 Math.min(0.5, quotaTicks),

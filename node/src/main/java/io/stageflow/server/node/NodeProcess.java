@@ -65,6 +65,7 @@ public final class NodeProcess {
         LegacyCopyDetector.markCopy(nodeSettings.dataDirectory(), environment.getKeyValueStore());
         ClusterMap initialMap = new BootstrapRunner(environment, nodeSettings).obtainMap();
         Graph<I> graph = application.createGraph();
+        CpuMeter cpuMeter = new CpuMeter(Path.of("/"));
         ClusterNode<I> startedNode = environment.callOnEventLoop(() -> {
             ClusterNode<I> node = new ClusterNode<>(environment, initialMap, graph);
             node.getAdministration().setReplacementDelay(nodeSettings.replacementDelay());
@@ -77,7 +78,7 @@ public final class NodeProcess {
             node.start();
             eraser.deleteDamagedStoresAfterCatchUp();
             new ProcessMetrics(environment).registerMetrics(nodeSettings);
-            new CpuMeter(Path.of("/")).start(environment);
+            cpuMeter.start(environment);
             return node;
         });
         Runtime.getRuntime().addShutdownHook(new Thread(() -> announceStop(startedNode), "announce-stop"));
@@ -93,7 +94,8 @@ public final class NodeProcess {
                 nodeSettings.createAdminServer(),
                 operations,
                 new RequestLookup(startedNode, operations),
-                startedNode.getKeyedClient());
+                startedNode.getKeyedClient(),
+                cpuMeter::getCoreLimit);
         environment.listenForPeers();
         new MonitoringRoutes(environment, startedNode, services, graph).addRoutes();
         new ControlRoutes(startedNode, services, nodeSettings).addRoutes(settings);

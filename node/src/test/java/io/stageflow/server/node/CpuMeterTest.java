@@ -42,6 +42,21 @@ class CpuMeterTest {
     }
 
     @Test
+    void coreLimitIsTheLowerOfTheQuotaAndTheAffinity() throws IOException {
+        writeFile("proc/self/cgroup", "0::/service\n");
+        writeCounters(1, "0-1");
+        CpuMeter meter = new CpuMeter(rootDirectory);
+
+        writeFile("sys/fs/cgroup/service/cpu.max", "25000 100000\n");
+        meter.measureUtilization(1_000_000_000L);
+        assertThat(meter.getCoreLimit()).isEqualTo(0.25);
+
+        writeFile("sys/fs/cgroup/service/cpu.max", "max 100000\n");
+        meter.measureUtilization(2_000_000_000L);
+        assertThat(meter.getCoreLimit()).isEqualTo(2);
+    }
+
+    @Test
     void skipsAnIntervalInWhichTheAffinityChanged() throws IOException {
         writeFile("proc/self/cgroup", "0::/\n");
 
