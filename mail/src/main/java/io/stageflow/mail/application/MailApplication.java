@@ -136,8 +136,11 @@ public final class MailApplication implements Application<Envelope> {
                                 directory))
                 .addRoutes(services.operations());
         new RetentionSweeper(inventory, retentionRules, new NodeClocks(services.operations())::readClocks).start();
-        ImapResources imapResources =
-                new ImapResources(maxImapConnectionCount, nodeSettings.getFrontEndMemoryBytes(), services.coreLimit(), services.metrics());
+        ImapResources imapResources = new ImapResources(
+                maxImapConnectionCount,
+                nodeSettings.getFrontEndMemoryBytes(),
+                services.coreLimit(),
+                services.metrics());
         services.runtime().addOutputListener(MailGraph.SCORE_STAGE, (_, _) -> imapResources.recordMessage());
         LoginThrottle loginThrottle = new LoginThrottle(
                 services.runtime(), new KnownClientStore(registry, Thread::startVirtualThread), System::nanoTime);

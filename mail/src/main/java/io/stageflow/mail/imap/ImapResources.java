@@ -38,10 +38,14 @@ public final class ImapResources {
         this(maxConnectionCount, memoryBytes, coreLimit, System::nanoTime, metrics);
     }
 
-    ImapResources(int maxConnectionCount, long memoryBytes, DoubleSupplier coreLimit, LongSupplier nanoClock, Metrics metrics) {
+    ImapResources(
+            int maxConnectionCount,
+            long memoryBytes,
+            DoubleSupplier coreLimit,
+            LongSupplier nanoClock,
+            Metrics metrics) {
         this.nanoClock = nanoClock;
-        admission =
-                new ReaderAdmission(maxConnectionCount, coreLimit, nanoClock, metrics);
+        admission = new ReaderAdmission(maxConnectionCount, coreLimit, nanoClock, metrics);
         connections =
                 new FairShareLimiter<>(maxConnectionCount, BASE_CONNECTION_COUNT, Math.ceilDiv(maxConnectionCount, 2));
         long cacheBytes = memoryBytes / 24;

@@ -278,6 +278,15 @@ final class ImapSession implements Runnable {
         if (name.equals("EXPUNGE") && !folder.isReadOnly) {
             recordExpunge(name);
         }
+        try {
+            return dispatchMessageCommand(folder, name, usesUids, reader);
+        } finally {
+            folder.discardLastReply();
+        }
+    }
+
+    private String dispatchMessageCommand(SelectedFolder folder, String name, boolean usesUids, CommandReader reader)
+            throws IOException {
         switch (name) {
             case "SEARCH" -> new SearchCommand(context, connection, folder, reader).writeResult(usesUids);
             case "FETCH" -> {

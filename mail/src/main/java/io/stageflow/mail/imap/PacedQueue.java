@@ -40,7 +40,11 @@ final class PacedQueue {
 
     /** {@code minPerSecond} applies at any headroom, because other work can cause a delay too. */
     PacedQueue(
-            int capacity, Duration maxFifoWait, DoubleSupplier minPerSecond, DoubleSupplier headroom, LongSupplier nanoClock) {
+            int capacity,
+            Duration maxFifoWait,
+            DoubleSupplier minPerSecond,
+            DoubleSupplier headroom,
+            LongSupplier nanoClock) {
         this.requests = new FairLifoQueue<>(Math.ceilDiv(capacity, 2), maxFifoWait);
         this.minPerSecond = minPerSecond;
         this.headroom = headroom;

@@ -83,8 +83,11 @@ final class SearchCommand {
         }
         Key key = readConjunction('\n');
         // The result includes every message that was delivered before the command (I8).
-        if (!prefetchIfCurrent()) {
+        if (!prefetchFirstCondition()) {
             folder.synchronize(/* mayExpunge= */ false);
+            startedSearches.clear();
+            newestMessages.clear();
+            prefetchFirstCondition();
         }
         setResolutions.forEach(Runnable::run);
         reserveMemory(0);
@@ -118,10 +121,10 @@ final class SearchCommand {
     }
 
     /**
-     * Sends the requests of the first text key together. Returns true if their replies show that the view is current,
-     * and otherwise drops them. A large folder's requests wait until it has content memory.
+     * Sends the requests of the first text key together. Returns true if their replies show that the view is current.
+     * They cover only the messages of the view. A large folder's requests wait until it has content memory.
      */
-    private boolean prefetchIfCurrent() throws IOException {
+    private boolean prefetchFirstCondition() throws IOException {
         long messageCount = folder.view.getMessageCount();
         if (firstCondition == null
                 || messageCount == 0
@@ -145,12 +148,9 @@ final class SearchCommand {
         } finally {
             connection.awaitMailbox(blocks);
         }
-        if (!folder.isCurrent(reply)) {
-            return false;
-        }
         startedSearches.put(firstCondition, search);
         reply.getMessagesList().forEach(message -> newestMessages.put(message.getUid(), message));
-        return true;
+        return folder.isCurrent(reply);
     }
 
     private MailSearch.StartedSearch startSearch(TextCondition condition) {

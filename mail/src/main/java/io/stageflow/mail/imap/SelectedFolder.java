@@ -54,6 +54,9 @@ final class SelectedFolder {
     /** Whether the last change of flags or read of messages found no change or message that is still to be reported. */
     boolean wasCurrentAtLastReply;
 
+    /** The folder's state after the running command's last reply, if only new messages were unreported then. */
+    private @Nullable FolderState stateWithNewMessages;
+
     private @Nullable List<String> announcedKeywords;
 
     /** Selects the folder and writes the untagged responses of SELECT. */
@@ -146,13 +149,19 @@ final class SelectedFolder {
                 .filter(this::hasForeignChange)
                 .forEach(message -> contestedUids.add(message.getUid()));
         wasCurrentAtLastReply = isCurrent(reply);
-        if (reply.getUidsCount() > 0 && wasCurrentAtLastReply) {
+        boolean hasOnlyNewMessages = hasOnlyNewMessages(reply);
+        if (reply.getUidsCount() > 0 && (wasCurrentAtLastReply || hasOnlyNewMessages)) {
             state = state.toBuilder()
                     .setChangeNumber(state.getChangeNumber() + 1)
                     .build();
         } else if (reply.getUidsCount() > 0) {
             ownChangeNumbers.add(reply.getState().getChangeNumber() + 1);
         }
+        stateWithNewMessages = hasOnlyNewMessages
+                ? reply.getState().toBuilder()
+                        .setChangeNumber(state.getChangeNumber())
+                        .build()
+                : null;
         announceKeywords(reply.getState());
         return reply;
     }
@@ -163,9 +172,24 @@ final class SelectedFolder {
                 && reply.getState().getLastUid() == state.getLastUid();
     }
 
+    /** A skipped or expunged UID advances the change number, so every new UID of such a reply has a message. */
+    private boolean hasOnlyNewMessages(MailboxReply reply) {
+        FolderState newState = reply.getState();
+        return newState.getChangeNumber() == state.getChangeNumber()
+                && newState.getReplayCount() == state.getReplayCount()
+                && newState.getLastUid() > state.getLastUid()
+                && MailboxClient.isReportable(newState);
+    }
+
+    /** Called when a command ends or fails. Its reply could lack messages that the next command must include (I8). */
+    void discardLastReply() {
+        stateWithNewMessages = null;
+    }
+
     MailboxReply readMessages(List<Long> batch, boolean includesHeaderExcerpts) throws IOException {
         MailboxReply reply = client.readMessages(folderId, batch, includesHeaderExcerpts);
         wasCurrentAtLastReply = isCurrent(reply);
+        stateWithNewMessages = hasOnlyNewMessages(reply) ? reply.getState() : null;
         announceKeywords(reply.getState());
         return reply;
     }
@@ -199,12 +223,23 @@ final class SelectedFolder {
         }
     }
 
-    /** Reports new messages, changed flags and, if {@code mayExpunge} is set, expunged messages. */
+    /**
+     * Reports new messages, changed flags and, if {@code mayExpunge} is set, expunged messages. It needs no query if
+     * the running command's last reply has shown only new messages.
+     */
     void synchronize(boolean mayExpunge) throws IOException {
         try {
-            reportChanges(mayExpunge);
+            reportChanges(
+                    stateWithNewMessages == null
+                            ? client.runQuery(createQuery().setChangesAfter(state.getChangeNumber()))
+                            : MailboxReply.newBuilder()
+                                    .setState(stateWithNewMessages)
+                                    .build(),
+                    mayExpunge);
         } catch (MailboxException rejection) {
             throw createSelectionFailure(rejection);
+        } finally {
+            discardLastReply();
         }
     }
 
@@ -213,8 +248,7 @@ final class SelectedFolder {
         return new IOException("The selected folder was deleted, or its UIDVALIDITY has changed", rejection);
     }
 
-    private void reportChanges(boolean mayExpunge) throws IOException {
-        MailboxReply reply = client.runQuery(createQuery().setChangesAfter(state.getChangeNumber()));
+    private void reportChanges(MailboxReply reply, boolean mayExpunge) throws IOException {
         announceKeywords(reply.getState());
         SequenceSet expungedUids = FolderUids.collectExpungedUids(reply);
         if (reply.getState().getChangeNumber() > state.getChangeNumber()) {

@@ -88,6 +88,11 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
         }
     }
 
+    /** Whether {@link #runQuery} would return {@code state} as it is. The state in a command's reply need not be. */
+    public static boolean isReportable(FolderState state) {
+        return state.getPendingCopiesCount() == 0 && !UidRenumbering.isExhausted(state);
+    }
+
     /** Returns a reply whose copies are all permanent. It does not wait for COPY commands that start later. */
     private MailboxReply sendQueryAndKeepCopies(StateQuery.Builder query) {
         MailboxReply reply = sendQuery(query);

@@ -1,0 +1,109 @@
+package io.stageflow.mail.imap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.mail.imap.ImapFixture.Client;
+import io.stageflow.mail.mailbox.InterceptingClient;
+import io.stageflow.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The requests of a command to its mailbox, when a third message has arrived since the session's last command. */
+class RoundTripCountTest {
+    private static final String CLAIM = "CLAIM_RECENT_UP_TO_UID";
+
+    private final List<String> requestNames = new CopyOnWriteArrayList<>();
+
+    @AutoClose
+    private ImapFixture fixture;
+
+    private Client client;
+
+    @BeforeEach
+    void openFixture(@TempDir Path directory) throws IOException {
+        fixture = new ImapFixture(directory);
+        fixture.deliverMessage("\napple");
+        fixture.deliverMessage("\npear");
+        client = fixture.selectInbox();
+        fixture.deliverMessage("\nplum");
+        // These rules match nothing, so they stay and see every request.
+        fixture.requests.interceptQuery(
+                query -> !requestNames.add(query.getSubjectCase().name()), Supplier::get);
+        fixture.requests.interceptCommand(
+                command -> !requestNames.add(command.getActionCase().name()), Supplier::get);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FETCH 2 BODY.PEEK[], MESSAGES " + CLAIM,
+        "FETCH 2 BODY[], MESSAGES ADD_FLAGS " + CLAIM,
+        "STORE 2 +FLAGS (\\Seen), ADD_FLAGS " + CLAIM,
+        "UID FETCH 3:* FLAGS, MESSAGES " + CLAIM + " MESSAGES"
+    })
+    void newMessageNeedsNoQueryForChanges(String command, String expectedRequests) throws IOException {
+        assertThat(client.runCommand(command)).contains("* 3 EXISTS\n* 3 RECENT\n");
+        assertThat(String.join(" ", requestNames)).isEqualTo(expectedRequests);
+        assertThat(client.runCommand("NOOP")).isEmpty();
+        assertThat(fixture.selectInbox().runCommand("SEARCH RECENT")).isEqualTo("* SEARCH\n");
+    }
+
+    @Test
+    void textSearchTakesFourRoundTrips() throws IOException {
+        CyclicBarrier bothSent = new CyclicBarrier(2);
+        for (int index = 0; index < 2 * bothSent.getParties(); index++) {
+            fixture.requests.interceptQuery(
+                    query -> query.hasMessages() || query.hasSequencesFromUid(),
+                    InterceptingClient.runBefore(() -> bothSent.await(20, TimeUnit.SECONDS)));
+        }
+        assertThat(client.runCommand("SEARCH BODY plum")).isEqualTo("* 3 EXISTS\n* 3 RECENT\n* SEARCH 3\n");
+        assertThat(requestNames).hasSize(6).endsWith("CHANGES_AFTER").element(2).isEqualTo(CLAIM);
+    }
+
+    @Test
+    void messageThatAnotherSessionClaimsAfterTheReplyIsNotRecent() throws IOException {
+        fixture.requests.interceptCommand(
+                command -> command.hasClaimRecentUpToUid(), InterceptingClient.runBefore(fixture::selectInbox));
+        assertThat(client.runCommand("FETCH 2 UID")).endsWith("* 3 EXISTS\n* 2 RECENT\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"FETCH 2 UID", "STORE 2 +FLAGS (\\Seen)"})
+    void changeAfterTheReplyIsReportedByTheNextCommand(String command) throws IOException {
+        fixture.requests.interceptCommand(
+                request -> request.hasClaimRecentUpToUid(),
+                InterceptingClient.runBefore(() -> fixture.selectInbox().runCommand("MOVE 3 Junk")));
+        assertThat(client.runCommand(command)).contains("* 3 EXISTS");
+        assertThat(client.runCommand("NOOP")).isEqualTo("* 3 EXPUNGE\n");
+    }
+
+    @Test
+    void laterCommandDoesNotUseTheReply() throws IOException {
+        // The second read of this command shows the fourth message, which the command need not report.
+        fixture.requests.interceptCommand(command -> command.hasClaimRecentUpToUid(), sendRequest -> {
+            fixture.deliverMessage("\nfig");
+            return sendRequest.get();
+        });
+        assertThat(client.runCommand("UID FETCH 1:* UID")).doesNotContain("* 4");
+        fixture.deliverMessage("\nlime");
+        assertThat(client.runCommand("NOOP")).contains("* 5 EXISTS");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "IL1", message = "sequential requests of SELECT")
+    void selectTakesOneRoundTrip() throws IOException {
+        assertThat(client.runCommand("SELECT INBOX")).contains("* 1 RECENT");
+        assertThat(requestNames).as("sequential requests of SELECT").hasSize(1);
+    }
+}
