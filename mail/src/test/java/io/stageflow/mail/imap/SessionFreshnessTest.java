@@ -69,6 +69,8 @@ class SessionFreshnessTest {
     void searchReportsNoLossForAMessageThatIsReclaimedDuringItsScan() throws IOException {
         Client otherClient = fixture.selectInbox();
         otherClient.runCommand("STORE 1 +FLAGS (\\Deleted)");
+        // With an outdated view, the search would synchronize after the EXPUNGE, and scan only the other message.
+        client.runCommand("NOOP");
         CountDownLatch blocksRead = new CountDownLatch(1);
         fixture.requests.interceptQuery(
                 StateQuery::hasSequencesFromUid,
