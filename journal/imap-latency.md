@@ -42,6 +42,23 @@ Against `SELECT` in the same run, a search went from 1.9-2.2 times its median to
 
 **Batches of 1,024 records**, and flags without streams. A resynchronization of 2,500 messages needs three queries instead of ten. Not measured by itself.
 
+**New messages from the reply that showed them.** If a reply has the session's change number and a higher last UID, a query for changes would return only that state.
+The command now uses it, unless it has pending copies or exhausted UIDs. The state is discarded when the command ends, so no read is older than its command.
+A search that had to synchronize also sends its reads together again. `RoundTripCountTest` counts the requests after a delivery to the selected folder:
+
+| Round trips to the mailbox | Before | Now | Gain by each change |
+|---|---|---|---|
+| `FETCH`, `STORE` | 3 | 2 | The reply's state: 1 |
+| `UID FETCH`; `FETCH` that sets `\Seen` | 4 | 3 | The same |
+| `SEARCH` by text with a match in the new message | 6, and the index's | 4, with the index's | The reply's state: 1. Reads together: 2 with the index's |
+| `SELECT` | 2 | 2 | None |
+
+The search's former count is from the code. **The effect on the p99 was not measured, and is probably too small for the verdict.** In the second halves of the two logged runs with a slow node,
+`SELECT` was 56-57% of the slowest commands, without the checker's `STATUS`. `FETCH` and `STORE` were 29-35%, and searches 8-13%. `SELECT` stays open as IL1.
+
+**A test had lost its subject.** After the read-ahead, the test of a body that is reclaimed during a scan passed without the final query for expunges, and without the filter of lost bodies.
+In b4d3e84c it failed without either. Its own `STORE` had made the view outdated, so the search synchronized after the `EXPUNGE` and never read that body. With a `NOOP` first, it again fails without either.
+
 ## With a slow node: not shown to pass
 
 `bad-day` on five nodes of 0.4 cores, one of them slow. The generator had one CPU and lagged by 0.3-0.4 s at p99, and the JIT compilers took over a quarter of the nodes' CPU.
@@ -75,6 +92,9 @@ Sessions in `IDLE` cost 39 cores per million. Neither figure is a measurement to
 |---|---|---|
 | The entry node asks the leader for the result and a second voter for its term, at once | A query takes 5 visits instead of 7 | A new wire format. It needs no clock: if both still had that term after the query began, no later leader had committed anything before it. It must respect changes of voters and members that lost their state |
 | `SELECT` as one command that claims and returns the selection | 7 visits instead of 12, for the command that now sets the p99 | A new stage version |
+| Sending `SELECT`'s claim together with its query | The same | The claim needs the last UID, which the query returns. A higher bound would claim mail that has not arrived, for good |
+| Taking that UID from a query that starts at the login | 10 visits instead of 12, for a client that selects at once | One more query per login, or a second claim if mail arrives meanwhile |
+| Taking it from a stale query | 7 visits on a node with a replica | Elsewhere a stale query is an ordinary one, and 13 of 16 nodes have no replica |
 | Answering `SELECT` before its claim commits | The same | Two sessions could both see a message as recent |
 | `FETCH (FLAGS)` from the flag bitmaps | Most of the 21% above | Belongs to the design of a cached view |
 | No read of the registry for a known client at each login | One query per session, and a write at a first login | A node's cache would rarely hit among hundreds of nodes |

@@ -69,7 +69,7 @@ The probable cause is the minimum rate: it counts whole processors, so a quarter
 
 ## Not solved
 
-- The minimum rates should follow the CPU that the node really gets (`LoadMonitor.getAvailableCores`), which front ends cannot read yet.
+- The minimum rates follow the quota, but not CPU that other processes or the hypervisor take.
 - Other users with the *same* kind of hash and no cached password are storm clients like any other.
 - An address has eight checks at a time, and those that sink in the queue hold their permits for 15 s. A webmail host then gets less than its users' share.
 - Spam counts as mail. Readers that need more than half of the CPU lose the excess to a spam storm.
