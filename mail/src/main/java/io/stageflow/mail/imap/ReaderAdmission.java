@@ -19,6 +19,9 @@ final class ReaderAdmission {
 
     private static final long COMMAND_DELAY_NANOS = 2 * SESSION_DELAY_NANOS;
 
+    /** Exceeds that of sessions. Commands that are paced at the same ratio would hide an overload from their queue. */
+    private static final double COMMAND_WORK_RATIO = 1.4;
+
     /** Each of these rates takes about a tenth of a core. */
     private static final int MIN_SESSIONS_PER_CORE_SECOND = 25;
 
@@ -38,7 +41,7 @@ final class ReaderAdmission {
                 Math.ceilDiv(maxConnectionCount, 2),
                 FairLifoQueue.BURST_WAIT,
                 () -> MIN_SESSIONS_PER_CORE_SECOND * coreLimit.getAsDouble(),
-                () -> load.computeHeadroom(SESSION_DELAY_NANOS),
+                () -> load.computeHeadroom(SESSION_DELAY_NANOS, /* workRatio= */ 1),
                 nanoClock);
         // A connection has one command at a time, so the limit of connections bounds this queue, and a wait slows its
         // client down. Newest first would instead fail the commands of a few sessions.
@@ -46,7 +49,7 @@ final class ReaderAdmission {
                 Integer.MAX_VALUE,
                 TIMEOUT,
                 () -> MIN_COMMANDS_PER_CORE_SECOND * coreLimit.getAsDouble(),
-                () -> load.computeHeadroom(COMMAND_DELAY_NANOS),
+                () -> load.computeHeadroom(COMMAND_DELAY_NANOS, COMMAND_WORK_RATIO),
                 nanoClock);
         registerMetrics("session", sessions, metrics);
         registerMetrics("command", commands, metrics);

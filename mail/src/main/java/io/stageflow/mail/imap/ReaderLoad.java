@@ -49,9 +49,9 @@ final class ReaderLoad {
 
     /**
      * Returns the factor by which readers may grow, or must shrink. They get the CPU that keeps a hand-off within
-     * {@code targetDelayNanos}, and in any case as much as mail.
+     * {@code targetDelayNanos}, and in any case {@code workRatio} times as much as mail.
      */
-    synchronized double computeHeadroom(long targetDelayNanos) {
+    synchronized double computeHeadroom(long targetDelayNanos, double workRatio) {
         long elapsedNanos = nanoClock.getAsLong() - lastTickNanos;
         if (elapsedNanos >= TICK_NANOS) {
             lastTickNanos += elapsedNanos;
@@ -67,6 +67,6 @@ final class ReaderLoad {
                 MAX_HEADROOM,
                 Math.max(
                         (double) targetDelayNanos / Math.max(1, handOffNanos),
-                        OPERATIONS_PER_MESSAGE * messagesPerTick / Math.max(0.1, operationsPerTick)));
+                        workRatio * OPERATIONS_PER_MESSAGE * messagesPerTick / Math.max(0.1, operationsPerTick)));
     }
 }

@@ -36,6 +36,8 @@ class ReaderAdmissionTest {
     private int messageCount;
     private int commandCount;
     private int sessionCount;
+    private long loginMillis;
+    private long commandWaitMillis;
 
     @BeforeEach
     void stopClock() {
@@ -108,6 +110,18 @@ class ReaderAdmissionTest {
         assertThat(queuedMillis).isLessThan(500);
     }
 
+    /** A CPU quota delays every hand-off, so only the readers' share sets the rates. */
+    @Test
+    void peakIsRefusedAsSessionsAndNotAsCommands() {
+        coreLimit = 0.25;
+        foreignDelayMillis = 50;
+        loginMillis = 700;
+        runLoad(100, 130, 0);
+        assertThat(sessionCount).isBetween(15 * MEASURED_SECONDS, 25 * MEASURED_SECONDS);
+        assertThat(commandWaitMillis / commandCount).isLessThan(500);
+        assertThat(admission.commands.getRefusalCount()).isZero();
+    }
+
     @Test
     void oneAddressLeavesHalfOfTheRateToOthers() {
         for (int index = 0; index < 10_000; index++) {
@@ -128,6 +142,7 @@ class ReaderAdmissionTest {
         while (nowMillis < (15 + MEASURED_SECONDS) * 1000) {
             if (nowMillis == 15_000) {
                 messageCount = commandCount = sessionCount = 0;
+                commandWaitMillis = 0;
             }
             advanceClock();
             if (countArrivals(messageRate) > 0 && queuedMillis < MAIL_DELAY_MILLIS) {
@@ -138,14 +153,23 @@ class ReaderAdmissionTest {
             for (long count = countArrivals(sessionRate); count > 0; count--) {
                 admitRequest(admission.sessions, () -> {
                     sessionCount++;
-                    for (int index = 0; index < COMMANDS_PER_SESSION; index++) {
-                        admitRequest(admission.commands, this::runCommand);
+                    if (loginMillis == 0) {
+                        admitSessionCommands();
+                    } else {
+                        var _ = timers.eventLoop()
+                                .schedule(this::admitSessionCommands, loginMillis, TimeUnit.MILLISECONDS);
                     }
                 });
             }
             for (long count = countArrivals(commandRate); count > 0; count--) {
                 admitRequest(admission.commands, this::runCommand);
             }
+        }
+    }
+
+    private void admitSessionCommands() {
+        for (int index = 0; index < COMMANDS_PER_SESSION; index++) {
+            admitRequest(admission.commands, this::runCommand);
         }
     }
 
@@ -185,6 +209,7 @@ class ReaderAdmissionTest {
 
     private void advanceClock() {
         nowMillis++;
+        commandWaitMillis += admission.commands.getWaitingCount();
         queuedMillis = Math.max(0, queuedMillis - 1);
         timers.advanceTimeBy(1, TimeUnit.MILLISECONDS);
         timers.runScheduledPendingTasks();
