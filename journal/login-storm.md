@@ -56,6 +56,24 @@ Both new runs were at the minimum rate of sessions, and their generator lacked C
 a session took 19 s, password checks timed out, and 664 connections were still open 29 s after it. No command was refused for overload. The run was stopped before its read-back.
 The probable cause is the minimum rate: it counts whole processors, so a quarter core gets four times the intended one, which is more than a cold node can serve.
 
+## Minimum rates that follow the quota
+
+The minimum rates are now multiplied by the lower of the CPU quota and the number of processors. The measured CPU was the first idea. But on a host without idle time
+it equals the used CPU, so lower rates would lower it further.
+
+| The same peak on quarter cores and three CPUs, one run each, 1-3% steal | Before | Scaled minimum | Also a ratio of 1.4 for commands |
+|---|---|---|---|
+| Mail accepted | 97% | 93% | 100% |
+| Sessions/s; their median time | 76; 1.8 s | 55; 3.8 s | 69; 1.1 s |
+| Open sessions, median; p99 | 0.31; 0.66 s | 0.54; 2.6 s | 0.20; 1.1 s |
+| Commands refused | 0 | 319 | 0 |
+
+**The collapse did not recur in the control, and the scaled minimum alone made things worse.** The high minimum of commands had hidden a second defect, which whole cores have too.
+Both queues had the same share. Paced commands kept the readers' work at that share, so the queue of sessions saw a headroom of 1 and went on admitting.
+The model in `ReaderAdmissionTest` shows it once commands follow their session's admission by 0.7 s: it admitted 119 of 130 sessions/s, and refused their commands.
+With 1.4 times the share for commands, it admits 18 sessions/s, and a command waits 0.34 s. With a lag of 1.5 s it still oscillates, and a command waits 2.8 s.
+Holding sessions at their minimum while any command waits made that worse (5.8 s), and was dropped.
+
 ## Wrong guesses and traps
 
 - **One command per message.** The profile of `bench` suggested it. But a short session's commands cost 0.27 ms each, and those of `provider-day` about 3 ms, against 1-2 ms for a message.
