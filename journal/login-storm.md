@@ -74,6 +74,17 @@ The model in `ReaderAdmissionTest` shows it once commands follow their session's
 With 1.4 times the share for commands, it admits 18 sessions/s, and a command waits 0.34 s. With a lag of 1.5 s it still oscillates, and a command waits 2.8 s.
 Holding sessions at their minimum while any command waits made that worse (5.8 s), and was dropped.
 
+**Cold nodes still collapse (IL2).** With a warm-up of 12 s and almost no IMAP, the same peak gave this, in one run each. Neither run reached its figures for mail or its read-back.
+
+| | Before | Both changes |
+|---|---|---|
+| Sessions/s; their median time | 46; 21 s | 28; 21 s |
+| Open sessions, median; p99 | 1.3; 4.7 s | 1.5; 7.9 s |
+| Connections 30 s after the peak | 1,415 | 1,089 |
+
+So the minimum rate was not the main cause. The probable one is the lag: a session that waits for its password check counts as little work, so the headroom stays high
+while admitted sessions accumulate. The next thing to try is a limit on sessions that are admitted but not yet logged in.
+
 ## Wrong guesses and traps
 
 - **One command per message.** The profile of `bench` suggested it. But a short session's commands cost 0.27 ms each, and those of `provider-day` about 3 ms, against 1-2 ms for a message.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.stageflow.core.metrics.Metrics;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,6 +121,18 @@ class ReaderAdmissionTest {
         assertThat(sessionCount).isBetween(15 * MEASURED_SECONDS, 25 * MEASURED_SECONDS);
         assertThat(commandWaitMillis / commandCount).isLessThan(500);
         assertThat(admission.commands.getRefusalCount()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "IL2", message = "mean wait of a command")
+    void slowLoginsDoNotHideAPeak() {
+        coreLimit = 0.25;
+        foreignDelayMillis = 50;
+        loginMillis = 1500;
+        runLoad(100, 130, 0);
+        assertThat(commandWaitMillis / commandCount)
+                .as("mean wait of a command")
+                .isLessThan(500);
     }
 
     @Test
