@@ -105,3 +105,68 @@ readers and, on small machines, with the network tunnel. Without CPU limits, as 
 `bench` reported 3.4 disk bytes per message byte at the peak, and the device received 1.4 to 1.8. The Raft log padded its segments with one write of 256 KiB, for which Linux
 allocates one large folio, and `/proc/PID/io` charged the whole folio for each append. The padding is now written page by page. At 300 messages/s on three nodes, where syncs
 are small, the charge fell from 10.0 and 9.9 to 2.7 and 2.9 in alternating runs. It saves no CPU and no device traffic. `bench` now reads the device's own counter.
+
+## 16 nodes after the starved-node design, credits and cycles (07fe7620)
+
+`bench bad-day --nodes 16 --node-cores 0.25 --heap-mib 768 --warm-up 150s --duration 90s --pin --cgroup DIR --check-one-in 97 --time-table`, one run on
+16 otherwise idle Xeon CPUs. **The data was on tmpfs, so fsync was free**; the table shows shares, and is no figure of the product. A first attempt with half-core
+nodes on a disk filled its 67 GB before the overload began, at a peak of 1,320 messages/s per core.
+
+| Phase | first_peak | bad_day | recovery | second_peak |
+| --- | --- | --- | --- | --- |
+| Accepted messages; mean KB | 161,711; 23 | 379,048; 38 | 91,783; 23 | 172,475; 23 |
+| Cores | 4.0 | 3.6 | 4.0 | 4.0 |
+| Load, s | 60 | 91 | 65 | 60 |
+| **With postponed work on all cores; limit, s** | 60; 14.0 (4.3x) | 118; 49.0 (2.4x) | 65; 7.9 (8.3x) | 60; 15.0 (4.0x) |
+| Delivered on half; 90%; all nodes, s after the load | 1; 1; 1 | 1; 1; 1 | 0; 1; 1 | 1; 1; 1 |
+| Indexed on half; 90%; all nodes, s after the load | 1; 2; 2 | 47; 49; 49 | 2; 2; 2 | 2; 3; 3 |
+| Acknowledgment: median; p99, ms | 93; 481 | 105; 430 | 54; 246 | 75; 389 |
+| Delivery: median; p99, ms | 885; 3064 | 950; 3195 | 643; 1409 | 766; 2212 |
+| IMAP command: median; p99, ms | 101; 700 | 95; 823 | 45; 334 | 76; 639 |
+| Computing | 79.8% | 82.7% | 71.5% | 78.8% |
+| Kernel: sockets, files and wake-ups | 10.3% | 12.2% | 8.4% | 11.5% |
+| Steal, which can overlap those two | 7.3% | 3.9% | 1.6% | 3.6% |
+| Waiting for the disk | 0.0% | 0.0% | 0.0% | 0.0% |
+| Waiting for work, or for other processes | 2.6% | 1.2% | 18.4% | 6.0% |
+| Meanwhile, the block device was busy | - | - | - | - |
+| **CPU µs per message; limit** | 1362; 347 | 803; 460 | 2508; 343 | 1298; 348 |
+| `event-loop` | 652 + 106 (3873) | 379 + 59 (2566) | 864 + 154 (6577) | 588 + 103 (3523) |
+| `worker-low` | 136 + 1 (4148) | 0 + 0 (26) | 555 + 1 (7084) | 142 + 1 (3312) |
+| `C2 CompilerThre` | 98 + 1 (2375) | 57 + 1 (2059) | 156 + 2 (2153) | 46 + 1 (1089) |
+| `worker` | 55 + 1 (1186) | 58 + 1 (1315) | 66 + 2 (938) | 54 + 1 (965) |
+| `ForkJoinPool` | 54 + 4 (2109) | 22 + 1 (1093) | 62 + 4 (1396) | 49 + 4 (1618) |
+| `log-write` | 24 + 14 (1201) | 19 + 17 (1148) | 35 + 17 (944) | 23 + 13 (950) |
+| `rocksdb:low` | 22 + 2 (549) | 16 + 1 (769) | 107 + 9 (1388) | 29 + 2 (689) |
+| `index-commit` | 27 + 1 (756) | 6 + 0 (409) | 112 + 7 (1480) | 27 + 2 (596) |
+| `smtp-accept` | 6 + 8 (1729) | 11 + 31 (1839) | 8 + 11 (2187) | 5 + 8 (1475) |
+| `log-read` | 18 + 8 (952) | 8 + 4 (561) | 63 + 28 (1386) | 17 + 8 (707) |
+| `VM Thread` | 27 + 0 (193) | 18 + 0 (144) | 47 + 0 (280) | 26 + 0 (169) |
+| `worker-due` | 0 + 0 (0) | 34 + 0 (1154) | 19 + 0 (440) | 0 + 0 (0) |
+| `Lucene Merge Th` | 0 + 0 (0) | 0 + 0 (0) | 35 + 10 (423) | 49 + 12 (2116) |
+| `stage-score` | 10 + 0 (224) | 16 + 0 (414) | 9 + 0 (97) | 10 + 0 (204) |
+| Other and ended threads | 87 | 44 | 123 | 76 |
+
+Thread rows give µs per accepted message: user code + kernel (waiting for a CPU). Shares are of the healthy nodes' allowance.
+
+The run was valid and **failed**: IMAP p99 was above 500 ms in the overload and at both peaks, and healthy nodes left 0.10% of the attempts without a reply (limit 0.01%).
+The oldest message waited 4.6 s, and the worst minute had 148% of peak. The slow nodes left 36% unanswered. There was no tail: all nodes finished within 2 s of each other.
+
+The nodes compute, and the event loop alone is 55% of a message in the overload. It holds TLS, SMTP, compression, Raft, applying and queries, so a profile of that thread comes next.
+It waits for the CPU six times as long as it runs, which is also where IMAP's latency comes from: four nodes share a CPU, and a command visits 7 to 12 loops.
+The cause of the unanswered attempts on healthy nodes is not established. Goodput fell to 511/s in the second before their largest burst.
+
+### Cycles in the bad day
+
+9165da23 on a 32-core EPYC machine whose CPUs waited for the host for 10-24% of the time. Sixteen half-core nodes, 45 s at an assumed peak: 80,000 attempts/s, which was about 20 times the goodput.
+All runs are therefore invalid. Three alternating pairs, while the host grew quieter:
+
+| | Cycles off | Cycles on |
+|---|---|---|
+| Goodput, messages/s | 2,514; 3,397; 3,960 | 2,642; 3,814; 4,135 |
+| Oldest undelivered message, s | 9.0; 6.3; 6.2 | 8.7; 6.1; 6.2 |
+| IMAP median, ms | 120; 68; 57 | 143; 118; 113 |
+| IMAP p99, ms | 971; 647; 606 | 680; 721; 618 |
+| Attempts on healthy nodes without a reply | 41%; 26%; 20% | 4.7%; 2.6%; 2.1% |
+
+The goodput follows the host, not the switch. Cycles double the median IMAP command and leave its p99, and they answer far more senders, so they stay on.
+That the accept thread loses so much without them suggests that the event loop's nice value of -12 starves it; nobody has tested that.
