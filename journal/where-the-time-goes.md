@@ -170,3 +170,9 @@ All runs are therefore invalid. Three alternating pairs, while the host grew qui
 
 The goodput follows the host, not the switch. Cycles double the median IMAP command and leave its p99, and they answer far more senders, so they stay on.
 That the accept thread loses so much without them suggests that the event loop's nice value of -12 starves it; nobody has tested that.
+
+### A comparison that did not finish
+
+Three alternating pairs of b4d3e84c and 85ec5215 on 16 half-core nodes (`--warm-up 2m --duration 90s`) each had a timeout of 540 s. Such a run needs about 720 s,
+and the time for stopping then cut off the output of five. **There is no ratio of the two builds yet.** The one surviving output is b4d3e84c's under the new generator: a peak of 5,464/s,
+goodput 5,264/s, the oldest message 38 s, IMAP p99 1,180 ms, 81% unanswered on slow nodes and **none on healthy nodes**. So the unanswered attempts on healthy nodes are probably a regression.
