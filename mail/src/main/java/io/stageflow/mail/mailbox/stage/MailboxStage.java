@@ -13,6 +13,7 @@ import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.MailboxVersions;
 import io.stageflow.mail.mailbox.StoredMessages;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.mailbox.stage.CatalogStore.NameRange;
@@ -33,7 +34,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     /** The package documentation lists what each version changes. */
     @Override
     public int getVersion() {
-        return 3;
+        return MailboxVersions.NEWEST;
     }
 
     @Override

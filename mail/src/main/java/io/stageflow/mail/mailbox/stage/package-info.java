@@ -14,5 +14,7 @@
  *
  * <p>Version 3 checks the conditions of an operation in each of its batches: see {@code CommandConditions}. It also
  * adds the command that sets a floor for a UIDVALIDITY.
+ *
+ * <p>Version 4 starts where {@code MailboxVersions.hasVersion4} is true.
  */
 package io.stageflow.mail.mailbox.stage;
