@@ -176,7 +176,11 @@ final class RaftCluster {
     private void sendRequest(Node node, int operationSizeBytes) {
         SplittableRandom random = simulation.getRandom();
         int groupId = random.nextBoolean() ? 0 : random.nextInt(initialMap.getPartitionCount());
-        boolean isQuery = random.nextInt(4) == 0;
+        sendRequest(node, groupId, /* isQuery= */ random.nextInt(4) == 0, operationSizeBytes);
+    }
+
+    /** Must run on the event loop of {@code node}. */
+    void sendRequest(Node node, int groupId, boolean isQuery, int operationSizeBytes) {
         long operationId = ++lastOperationId;
         long minSequence = highestSeenSequences.getOrDefault(groupId, 0L) + (isQuery ? 0 : 1);
         long startNanos = simulation.getNanoTime();

@@ -49,6 +49,13 @@ class RaftLeadershipTest {
     @Test
     void pausedLeaderDelaysRequestsForAboutOneSecond() {
         RaftCluster cluster = startCluster(_ -> {});
+        // The random load may reach one of these groups only shortly before its election.
+        RaftCluster.Node sender = cluster.nodes.getNode(1);
+        IntStream.range(0, cluster.initialMap.getPartitionCount())
+                .filter(cluster.nodes.getNode(0).groups()::isLocalLeader)
+                .forEach(groupId -> sender.environment()
+                        .getEventLoop()
+                        .execute(() -> cluster.sendRequest(sender, groupId, /* isQuery= */ true, 0)));
         cluster.nodes.getMachine(0).pause();
         assertThat(cluster.measureLatency(Duration.ofSeconds(6), 1))
                 .isBetween(Duration.ofMillis(500), Duration.ofMillis(1_500));

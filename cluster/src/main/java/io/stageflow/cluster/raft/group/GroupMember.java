@@ -126,11 +126,17 @@ public final class GroupMember {
                 .whenComplete((_, _) -> leader.releaseCapacity(operation.length));
     }
 
-    /** Completes with null if the caller should try again, here or at another leader. */
-    public CompletableFuture<byte @Nullable []> runQuery(byte[] query) {
+    /**
+     * Completes with null if the caller should try again, here or at another leader. Without {@code confirmsTerm}, the
+     * result is valid only once one of {@link Leadership#findWitnesses} has confirmed the term.
+     */
+    public CompletableFuture<byte @Nullable []> runQuery(byte[] query, boolean confirmsTerm) {
         Leadership leader = getLeadership();
         if (leader == null || applyQueue.hasBacklog() || !node.canRunQuery() || leader.hasExpiredOperation()) {
             return CompletableFuture.completedFuture(null);
+        }
+        if (!confirmsTerm) {
+            return applyQueue.addQuery(query);
         }
         CompletableFuture<byte @Nullable []> result =
                 awaitResult(node.api.query(query, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));

@@ -8,6 +8,7 @@ import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.LeaderTime;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.RaftEntry;
+import io.stageflow.cluster.raft.proto.Witnesses;
 import io.stageflow.cluster.raft.wal.GroupLog;
 import io.stageflow.cluster.raft.wal.GroupState;
 import java.util.List;
@@ -184,6 +185,25 @@ public final class Leadership {
         contact.sentIndex = entries.getLast().getIndex();
         contact.isCatchingUp = contact.sentIndex < log.getLastIndex();
         context.sendMessage(followerId, createRequest(request.addAllEntries(entries)));
+    }
+
+    /**
+     * Returns the healthy voters that each form a majority with this leader, or null if there is none or the voters are
+     * changing. See {@link WitnessChecks}.
+     */
+    public @Nullable Witnesses findWitnesses() {
+        if (!isSettled()) {
+            return null;
+        }
+        Witnesses.Builder witnesses = Witnesses.newBuilder().setTerm(log.getCurrentTerm());
+        for (int voterId : node.listOtherVoterIds()) {
+            if (node.hasMajority(id -> id == voterId)
+                    && !context.health.isAvoided(voterId)
+                    && !context.isGone(voterId)) {
+                witnesses.addNodeIds(voterId);
+            }
+        }
+        return witnesses.getNodeIdsCount() > 0 ? witnesses.build() : null;
     }
 
     /** MicroRaft confirms queries with its next append request, which a busy follower gets late. */

@@ -61,6 +61,10 @@ public final class RequestRouter {
         final CompletableFuture<byte[]> future = new CompletableFuture<>();
         int attemptCount;
         boolean isBackingOff;
+
+        /** Set until the witnesses of a result have failed to confirm it. */
+        boolean acceptsWitnesses;
+
         int targetId;
         /** The target, or the member that relays to it. */
         int receiverId;
@@ -76,6 +80,7 @@ public final class RequestRouter {
                 long startNanos,
                 Duration timeout) {
             this.method = method;
+            this.acceptsWitnesses = method.equals(RaftMethods.QUERY);
             this.payload = payload;
             this.sendsDeadline = sendsDeadline;
             this.startNanos = startNanos;
@@ -106,6 +111,7 @@ public final class RequestRouter {
     private final RaftContext context;
     private final EventLoop eventLoop;
     private final NodeReachability reachability;
+    private final WitnessChecks witnessChecks;
     private final Map<Integer, Route> routes = new HashMap<>();
     private final Set<Route> activeRoutes = new LinkedHashSet<>();
     private final Set<Integer> lookupNodeIds = new HashSet<>();
@@ -115,6 +121,7 @@ public final class RequestRouter {
         this.context = context;
         this.eventLoop = context.environment.getEventLoop();
         this.reachability = new NodeReachability(context, this::rerouteRequests);
+        this.witnessChecks = new WitnessChecks(context, reachability);
         context.environment
                 .getMetrics()
                 .registerCounter("raft_request_retries", "Operations and queries that were sent again", () ->
@@ -279,6 +286,10 @@ public final class RequestRouter {
         if (request.sendsDeadline) {
             message.setDeadline(route.leaderClock.convertDeadline(request.deadlineNanos));
         }
+        WitnessChecks.Check check = request.acceptsWitnesses && receiverId == request.targetId
+                ? witnessChecks.startCheck(route.groupId, receiverId)
+                : null;
+        message.setAcceptsWitnesses(check != null);
         Futures.handleResult(
                 context.environment,
                 context.rpc.call(
@@ -290,18 +301,41 @@ public final class RequestRouter {
                     }
                     if (response.attachments().isEmpty()) {
                         handleRefusal(route, request, attempt, response.message());
+                    } else if (check != null && response.message().hasWitnesses()) {
+                        confirmResult(route, request, attempt, check, response);
                     } else {
-                        route.pendingRequests.remove(request);
-                        route.isUnavailable = false;
-                        applyHint(route, response.message());
-                        retryOldestRequest(route);
-                        request.future.complete(response.attachments().getFirst());
+                        completeRequest(route, request, response);
                     }
                 },
                 _ -> {
                     reachability.probeNode(receiverId);
                     handleRefusal(route, request, attempt, LeaderHint.getDefaultInstance());
                 });
+    }
+
+    /** If no witness confirms the result, the next attempt leaves the confirmation to the leader. */
+    private void confirmResult(
+            Route route, Request request, int attempt, WitnessChecks.Check check, Packet<LeaderHint> response) {
+        Futures.handleResult(
+                context.environment,
+                check.confirmTerm(response.message().getWitnesses()),
+                isConfirmed -> {
+                    if (isConfirmed) {
+                        completeRequest(route, request, response);
+                    } else if (attempt == request.attemptCount) {
+                        request.acceptsWitnesses = false;
+                        scheduleRetry(route, request);
+                    }
+                },
+                context.environment::halt);
+    }
+
+    private void completeRequest(Route route, Request request, Packet<LeaderHint> response) {
+        route.pendingRequests.remove(request);
+        route.isUnavailable = false;
+        applyHint(route, response.message());
+        retryOldestRequest(route);
+        request.future.complete(response.attachments().getFirst());
     }
 
     /**

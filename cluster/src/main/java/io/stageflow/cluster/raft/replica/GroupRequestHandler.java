@@ -10,6 +10,7 @@ import io.stageflow.cluster.raft.proto.LeaderTime;
 import io.stageflow.cluster.raft.proto.ReplicaReport;
 import io.stageflow.cluster.raft.proto.StateChunk;
 import io.stageflow.cluster.raft.proto.StateChunkRequest;
+import io.stageflow.cluster.raft.proto.Witnesses;
 import io.stageflow.cluster.raft.recovery.StateSender;
 import io.stageflow.cluster.raft.wal.WriteAheadLog;
 import io.stageflow.cluster.rpc.Packet;
@@ -49,14 +50,28 @@ final class GroupRequestHandler {
             return serveRequest(
                     RaftMethods.REPLICATE, request, (member, operation) -> member.replicate(operation, deadline));
         });
-        rpc.registerHandler(
-                RaftMethods.QUERY, (_, request) -> serveRequest(RaftMethods.QUERY, request, GroupMember::runQuery));
+        rpc.registerHandler(RaftMethods.QUERY, (_, request) -> serveQuery(request));
         rpc.registerHandler(
                 RaftMethods.FIND_LEADER,
                 (_, request) -> CompletableFuture.completedFuture(
                         createResponse(request.message().getGroupId(), null)));
         rpc.registerHandler(RaftMethods.PROBE, (_, request) -> answerProbe(request.message()));
         rpc.registerHandler(RaftMethods.READ_STATE, (senderId, request) -> readState(senderId, request.message()));
+    }
+
+    private CompletableFuture<Packet<LeaderHint>> serveQuery(Packet<GroupRequest> request) {
+        Replica replica = replicas.get(request.message().getGroupId());
+        Leadership leadership = replica == null ? null : replica.getLeadership();
+        Witnesses witnesses =
+                leadership != null && request.message().getAcceptsWitnesses() ? leadership.findWitnesses() : null;
+        CompletableFuture<Packet<LeaderHint>> response = serveRequest(
+                RaftMethods.QUERY,
+                request,
+                (member, query) -> member.runQuery(query, /* confirmsTerm= */ witnesses == null));
+        return witnesses == null
+                ? response
+                : response.thenApply(packet -> new Packet<>(
+                        packet.message().toBuilder().setWitnesses(witnesses).build(), packet.attachments()));
     }
 
     private CompletableFuture<Packet<LeaderHint>> serveRequest(
