@@ -54,7 +54,8 @@ final class FaultInjector {
         ALTERNATING_OUTAGES,
         CLONE,
         JOIN,
-        DRAIN
+        DRAIN,
+        PAUSE_IN_ISOLATION
     }
 
     private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(8);
@@ -193,6 +194,7 @@ final class FaultInjector {
                 applyFault(() -> machine.shiftWallClock(Duration.ofSeconds(random.nextInt(-86_400, 86_400))), () -> {});
             case ISOLATION ->
                 applyFault(() -> network.setNodeIsolated(nodeId, true), () -> network.setNodeIsolated(nodeId, false));
+            case PAUSE_IN_ISOLATION -> pauseInIsolation(machine, duration);
             case ONE_WAY_PARTITION -> new RandomPartition(cluster, random, RandomPartition.Mode.ONE_WAY)::heal;
             case FLAPPING_PARTITION -> new RandomPartition(cluster, random, RandomPartition.Mode.FLAPPING)::heal;
             case SLOW_LINK -> {
@@ -245,6 +247,20 @@ final class FaultInjector {
             case ALTERNATING_OUTAGES -> applyFault(() -> alternatingOutages.startOutages(machine), () -> {});
             case JOIN -> applyFault(operator::joinMachine, () -> {});
             case DRAIN -> applyFault(() -> operator.drainMachine(machine), () -> {});
+        };
+    }
+
+    /** The node resumes after half of the isolation, and reads every key while it still takes itself for a leader. */
+    private Runnable pauseInIsolation(SimulatedMachine<Client> machine, Duration duration) {
+        network.setNodeIsolated(machine.getNodeId(), true);
+        machine.pause();
+        simulation.schedule(duration.dividedBy(2), () -> {
+            machine.resume();
+            cluster.runClient(machine, client -> Workload.KEYS.forEach(client::queryLength));
+        });
+        return () -> {
+            machine.resume();
+            network.setNodeIsolated(machine.getNodeId(), false);
         };
     }
 

@@ -1,0 +1,4 @@
+# source: cluster/src/main/java/io/stageflow/cluster/raft/group/WitnessChecks.java
+# faults: PAUSE_IN_ISOLATION
+# seed: 0
+s/term == witnesses\.getTerm\(\) && //
