@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The accept loop of one listening socket. It has an event loop to itself, so a refusal waits for no other work, and
- * the kernel's scheduler limits refusals to one thread's share of the CPU.
+ * the kernel's scheduler limits refusals to that thread's share of the CPU, which its nice value sets.
  *
  * <p>While it admits everything, epoll wakes it for each connection. From the first refusal, and while the node's CPU
  * is busy, it polls instead, so that one wake-up serves many connections. On a starved node it gets the CPU that the

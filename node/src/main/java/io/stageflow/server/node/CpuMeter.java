@@ -110,7 +110,7 @@ final class CpuMeter {
 
     private void reportRepeatedly(NodeEnvironment environment, ThreadPriorities priorities) {
         // Otherwise a saturated event loop would leave this thread a sixteenth of a starved node.
-        EventLoopPriority.raiseCurrentThread();
+        NiceValues.raiseCurrentThread();
         StarvationDetector starvation = environment.getLoadMonitor().starvation;
         long nextSampleNanos = System.nanoTime();
         while (true) {
@@ -155,6 +155,7 @@ final class CpuMeter {
         starvation.setWaitingForCpu(isSuspect && measureWaitShare(nowNanos) > MIN_STARVED_WAIT_SHARE);
         if (isSampleDue && !starvation.isStarved()) {
             reportUtilization(environment, measureUtilization(nowNanos));
+            NiceValues.raiseNewThreads(lastThreads);
         } else if (isSampleDue) {
             measureAvailableCores(nowNanos);
             lastThreads = Map.of();

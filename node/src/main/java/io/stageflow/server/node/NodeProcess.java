@@ -3,6 +3,7 @@ package io.stageflow.server.node;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.archive.ArchiveSettings;
@@ -139,7 +140,8 @@ public final class NodeProcess {
         if (coreCount < MIN_CORES_FOR_FRONT_END_LOOPS) {
             return environment.getEventLoop().getNettyLoop();
         }
-        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(coreCount, EpollIoHandler.newFactory());
+        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(
+                coreCount, new DefaultThreadFactory("front-end"), EpollIoHandler.newFactory());
         loops.forEach(loop -> measureDelay(loop, environment.getLoadMonitor()));
         return loops;
     }

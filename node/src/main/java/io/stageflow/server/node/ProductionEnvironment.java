@@ -59,7 +59,7 @@ final class ProductionEnvironment implements NodeEnvironment {
 
     ProductionEnvironment(NodeSettings settings) throws IOException {
         this.settings = settings;
-        eventLoop.execute(EventLoopPriority::raisePriority);
+        eventLoop.execute(NiceValues::raiseEventLoop);
         // RocksDB's lock keeps a second process out of the data directory.
         store = WriteBackStore.create(
                 RocksDbStore.open(

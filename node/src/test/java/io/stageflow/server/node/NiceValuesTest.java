@@ -1,0 +1,39 @@
+package io.stageflow.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NiceValuesTest {
+    private static final Path THREAD_DIRECTORY = Path.of("/proc/thread-self");
+
+    @ParameterizedTest
+    @CsvSource({"smtp-accept-3-1,-8", "ForkJoinPool-1-worker-1,-8", "index-query,-8", "VM Thread,-12", "worker,0"})
+    void raisesOnlyTheThreadsForWhichClientsWait(String threadName, int expectedNiceValue) throws Exception {
+        assumeTrue(ThreadStatus.readStatus(THREAD_DIRECTORY).niceValue() == 0, "The tests run with a nice value");
+        assumeTrue(callOnThread("probe", NiceValues::raiseCurrentThread), "RLIMIT_NICE is below 32");
+
+        int niceValue = callOnThread(threadName, () -> {
+            int threadId =
+                    Integer.parseInt(THREAD_DIRECTORY.toRealPath().getFileName().toString());
+            NiceValues.raiseNewThreads(Map.of(threadId, ThreadStatus.readStatus(THREAD_DIRECTORY)));
+            return ThreadStatus.readStatus(THREAD_DIRECTORY).niceValue();
+        });
+
+        assertThat(niceValue).isEqualTo(expectedNiceValue);
+    }
+
+    private static <T> T callOnThread(String name, Callable<T> task) throws Exception {
+        try (ExecutorService executor =
+                Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory())) {
+            return executor.submit(task).get();
+        }
+    }
+}
