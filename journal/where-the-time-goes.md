@@ -176,3 +176,13 @@ That the accept thread loses so much without them suggests that the event loop's
 Three alternating pairs of b4d3e84c and 85ec5215 on 16 half-core nodes (`--warm-up 2m --duration 90s`) each had a timeout of 540 s. Such a run needs about 720 s,
 and the time for stopping then cut off the output of five. **There is no ratio of the two builds yet.** The one surviving output is b4d3e84c's under the new generator: a peak of 5,464/s,
 goodput 5,264/s, the oldest message 38 s, IMAP p99 1,180 ms, 81% unanswered on slow nodes and **none on healthy nodes**. So the unanswered attempts on healthy nodes are probably a regression.
+
+## 100 nodes on separate machines (38ef07e6)
+
+Questions, written before the run. One machine holds 30 nodes, where most records need no relay and wake-ups cost a tenth of what they did among the 300.
+
+1. What is the ratio to b4d3e84c on the same machines?
+2. Do the unanswered attempts and IMAP's p99 also fail where nodes have their own kernel and disk?
+3. What do the overload and the postponed index spend their CPU on, once nearly every delivery is relayed and every read remote?
+
+Those shares stop growing at about 100 nodes, so 50 three-core machines answer this.
