@@ -1,5 +1,6 @@
 package io.stageflow.mail.directory;
 
+import com.google.protobuf.ByteString;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -25,7 +26,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.apache.commons.codec.digest.MurmurHash2;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +54,7 @@ public final class LdapUserStore implements UserStore {
             String[] attributes = Stream.of(
                             List.of(mailboxAttribute, quotaAttribute, CREATION_ATTRIBUTE),
                             idAttributes,
-                            VERSION_ATTRIBUTES,
+                            LdapCredentials.ATTRIBUTES,
                             LdapEntries.GROUP_ATTRIBUTES)
                     .flatMap(List::stream)
                     .toArray(String[]::new);
@@ -69,9 +69,7 @@ public final class LdapUserStore implements UserStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(LdapUserStore.class);
     private static final String CREATION_ATTRIBUTE = "createTimestamp";
     private static final String MODIFICATION_ATTRIBUTE = "modifyTimestamp";
-    /** A server changes at least one of these with each modification of an entry. */
-    private static final List<String> VERSION_ATTRIBUTES = List.of(MODIFICATION_ATTRIBUTE, "entryCSN", "uSNChanged");
-
+    private static final String FAILED_RENEWAL_NOTE_PREFIX = "ldap-failed-renewal:";
     private static final int SCAN_PAGE_TIMEOUT_MILLIS = 50_000;
 
     private final Options options;
@@ -316,10 +314,29 @@ public final class LdapUserStore implements UserStore {
 
         @Override
         public long getCredentialVersion() {
-            List<String> versions = VERSION_ATTRIBUTES.stream()
-                    .flatMap(attribute -> LdapEntries.listValues(entry, attribute).stream())
-                    .toList();
-            return versions.isEmpty() ? 0 : MurmurHash2.hash64(identity.entryId() + versions);
+            return LdapCredentials.computeCredentialVersion(entry, identity.entryId());
+        }
+
+        @Override
+        public long getPasswordVersion() {
+            return LdapCredentials.computePasswordVersion(entry, identity.entryId());
+        }
+
+        /** A wrong clock only ends a session early or costs another bind. */
+        @Override
+        public boolean recheckPassword(String password, long checkEpochMillis) throws IOException {
+            AccountRegistry notes = Objects.requireNonNull(registry, "the store is not started");
+            String noteName = FAILED_RENEWAL_NOTE_PREFIX + identity.entryId();
+            ByteString failureTime = notes.updateNote(noteName, value -> value);
+            long nowMillis = System.currentTimeMillis();
+            if (!failureTime.isEmpty() && Long.parseLong(failureTime.toStringUtf8()) > checkEpochMillis) {
+                return false;
+            }
+            if (checkPassword(password)) {
+                return true;
+            }
+            notes.updateNote(noteName, _ -> ByteString.copyFromUtf8(Long.toString(nowMillis + 1)));
+            return false;
         }
 
         @Override

@@ -83,6 +83,10 @@ final class PasswordChecker implements AutoCloseable {
         });
     }
 
+    CompletableFuture<Boolean> recheckWithServer(User user, String password, long checkEpochMillis) {
+        return queue.submitCheck("", () -> user.recheckPassword(password, checkEpochMillis));
+    }
+
     @Override
     public void close() {
         threads.shutdown();

@@ -60,12 +60,12 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
         // LDAP treats a bind with an empty password as a successful anonymous one.
         return password.isEmpty()
                 ? CompletableFuture.completedFuture(Optional.empty())
-                : checkLogin(userName, password, 0, cancellation);
+                : checkLogin(userName, password, PasswordCheck.NONE, cancellation);
     }
 
     @Override
     public CompletableFuture<Optional<Account>> confirmLogin(String userName, String password, Account account) {
-        return checkLogin(userName, password, account.credentialVersion(), new CompletableFuture<>())
+        return checkLogin(userName, password, account.check(), new CompletableFuture<>())
                 .thenCompose(StoredDirectory::completeLogin);
     }
 
@@ -160,21 +160,32 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
     }
 
     private CompletableFuture<Optional<CompletableFuture<Account>>> checkLogin(
-            String userName, String password, long checkedVersion, CompletableFuture<?> cancellation) {
-        return findUser(userName)
-                .thenCompose(user ->
-                        user.isEmpty() || (checkedVersion != 0 && user.get().getCredentialVersion() == checkedVersion)
-                                ? CompletableFuture.completedFuture(user)
-                                : checkPassword(user.get(), password, cancellation))
-                .thenApply(user -> user.map(this::resolveLogin));
+            String userName, String password, PasswordCheck previous, CompletableFuture<?> cancellation) {
+        return findUser(userName).thenCompose(found -> {
+            if (found.isEmpty()
+                    || (!previous.equals(PasswordCheck.NONE)
+                            && found.get().getPasswordVersion() != previous.passwordVersion())) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
+            User user = found.get();
+            if (previous.credentialVersion() != 0 && user.getCredentialVersion() == previous.credentialVersion()) {
+                return CompletableFuture.completedFuture(Optional.of(resolveLogin(user, previous)));
+            }
+            PasswordCheck check = new PasswordCheck(
+                    user.getCredentialVersion(), user.getPasswordVersion(), System.currentTimeMillis());
+            return checkPassword(user, password, previous, cancellation)
+                    .thenApply(checked -> checked.map(_ -> resolveLogin(user, check)));
+        });
     }
 
     private CompletableFuture<Optional<User>> checkPassword(
-            User user, String password, CompletableFuture<?> cancellation) {
+            User user, String password, PasswordCheck previous, CompletableFuture<?> cancellation) {
         if (cancellation.isDone()) {
             return CompletableFuture.failedFuture(new CancellationException());
         }
-        CompletableFuture<Boolean> check = passwords.checkPassword(user, password);
+        CompletableFuture<Boolean> check = previous.equals(PasswordCheck.NONE) || user.getPasswordHash() != null
+                ? passwords.checkPassword(user, password)
+                : passwords.recheckWithServer(user, password, previous.epochMillis());
         var _ = cancellation.thenRun(() -> check.cancel(false));
         CompletableFuture<Optional<User>> result = new CompletableFuture<>();
         var _ = check.whenComplete((isCorrect, failure) -> {
@@ -193,11 +204,10 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
                 : login.get().thenApply(Optional::of);
     }
 
-    private CompletableFuture<Account> resolveLogin(User user) {
+    private CompletableFuture<Account> resolveLogin(User user, PasswordCheck check) {
         return resolveAccounts(List.of(user))
                 .thenApply(List::getFirst)
-                .thenApply(
-                        account -> new Account(account.mailbox(), account.quotaBytes(), user.getCredentialVersion()));
+                .thenApply(account -> new Account(account.mailbox(), account.quotaBytes(), check));
     }
 
     /** A read of the registry has a thread of its own, so that an unavailable partition delays no other lookup. */

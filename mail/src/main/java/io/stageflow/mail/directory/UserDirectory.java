@@ -16,12 +16,17 @@ public interface UserDirectory {
      *
      * @param mailbox the key in the graph, which need not be an address of the account
      * @param quotaBytes 0 if there is no quota
-     * @param credentialVersion identifies the credentials that a login was checked against; otherwise 0
+     * @param check what a login was checked against; otherwise {@link PasswordCheck#NONE}
      */
-    record Account(String mailbox, long quotaBytes, long credentialVersion) {
+    record Account(String mailbox, long quotaBytes, PasswordCheck check) {
         public Account(String mailbox, long quotaBytes) {
-            this(mailbox, quotaBytes, 0);
+            this(mailbox, quotaBytes, PasswordCheck.NONE);
         }
+    }
+
+    /** The versions of a {@link UserStore.User} whose password was correct at {@code epochMillis}. */
+    record PasswordCheck(long credentialVersion, long passwordVersion, long epochMillis) {
+        public static final PasswordCheck NONE = new PasswordCheck(0, 0, 0);
     }
 
     /** Resolves letter case, a plus tag and aliases. Returns an empty list for an unknown address. */

@@ -29,7 +29,20 @@ public interface UserStore extends AutoCloseable {
         /** Returns a value that changes when the password changes or the user is disabled; 0 if there is none. */
         long getCredentialVersion();
 
+        /** Returns a value that changes only with the password; 0 if there is none. */
+        default long getPasswordVersion() {
+            return 0;
+        }
+
         boolean checkPassword(String password) throws IOException;
+
+        /**
+         * Like {@link #checkPassword}, for a password that was correct at {@code checkEpochMillis}. All sessions of a
+         * user together cause one failed attempt per change of the password.
+         */
+        default boolean recheckPassword(String password, long checkEpochMillis) throws IOException {
+            return checkPassword(password);
+        }
 
         /** Returns the hash that alone decides {@link #checkPassword}, or null if a server decides. */
         default @Nullable String getPasswordHash() {

@@ -123,6 +123,72 @@ class LdapUserStoreTest {
         }
     }
 
+    @ParameterizedTest(name = "hidesChangeTime={0}")
+    @ValueSource(booleans = {false, true})
+    void sessionsLockNoAccountAfterAPasswordChange(boolean hidesChangeTime) throws Exception {
+        Server server = createPolicyServer(hidesChangeTime);
+        try (TestProcess _ = server.startProcess();
+                LDAPConnection administrator = server.connectAdministrator()) {
+            List<StoredDirectory> nodes = List.of(openDirectory(server.url), openDirectory(server.url));
+            List<Account> sessions = IntStream.range(0, 6)
+                    .mapToObj(index -> nodes.get(index % 2)
+                            .authenticate(BOB, "secret")
+                            .join()
+                            .orElseThrow())
+                    .toList();
+            replaceValue(administrator, "bob", "userPassword", "changed");
+
+            for (int index = 0; index < sessions.size(); index++) {
+                assertThat(nodes.get(index % 2)
+                                .confirmLogin(BOB, "secret", sessions.get(index))
+                                .join())
+                        .isEmpty();
+            }
+            assertThat(LdapEntries.listValues(administrator.getEntry("cn=bob,o=test", "+"), "pwdFailureTime"))
+                    .hasSize(hidesChangeTime ? 1 : 0);
+            Account account =
+                    nodes.getFirst().authenticate(BOB, "changed").join().orElseThrow();
+            replaceValue(administrator, "bob", "description", "1K");
+            assertThat(nodes.getFirst().confirmLogin(BOB, "changed", account).join())
+                    .isPresent();
+        }
+    }
+
+    @Test
+    void sessionBindsAgainOnlyWhenItsAccountIsLocked() throws Exception {
+        Server server = createPolicyServer(/* hidesChangeTime= */ false);
+        try (TestProcess _ = server.startProcess();
+                LDAPConnection administrator = server.connectAdministrator()) {
+            replaceValue(administrator, "bob", "userPassword", "changed");
+            StoredDirectory directory = openDirectory(server.url);
+            Account account = directory.authenticate(BOB, "changed").join().orElseThrow();
+
+            // A bind with this password would fail.
+            assertThat(directory.confirmLogin(BOB, "unused", account).join()).contains(account);
+            replaceValue(administrator, "bob", "pwdAccountLockedTime", "000001010000Z");
+            assertThat(directory.confirmLogin(BOB, "changed", account).join()).isEmpty();
+        }
+    }
+
+    private Server createPolicyServer(boolean hidesChangeTime) throws IOException {
+        return new Server(
+                "moduleload ppolicy",
+                List.of(
+                        hidesChangeTime ? "access to attrs=pwdChangedTime by * none" : "",
+                        "access to * by * read",
+                        "lastbind on",
+                        "overlay ppolicy",
+                        "ppolicy_default cn=policy,o=test"),
+                formatUser("bob"),
+                """
+                dn: cn=policy,o=test
+                objectClass: device
+                objectClass: pwdPolicy
+                pwdAttribute: userPassword
+                pwdLockout: TRUE
+                pwdMaxFailure: 5""");
+    }
+
     @Test
     void failsOverFromServersThatAcceptConnections() throws IOException {
         Server healthy = new Server("");
@@ -676,6 +742,10 @@ class LdapUserStoreTest {
         final Path configurationFile = serverDirectory.resolve("slapd.conf");
 
         Server(String directive, String... entries) throws IOException {
+            this(directive, List.of(), entries);
+        }
+
+        Server(String directive, List<String> databaseDirectives, String... entries) throws IOException {
             Files.writeString(configurationFile, """
                     include /etc/ldap/schema/core.schema
                     include /etc/ldap/schema/misc.schema
@@ -687,7 +757,9 @@ class LdapUserStoreTest {
                     rootdn cn=root,o=test
                     rootpw root
                     directory %s
-                    """.formatted(directive, serverDirectory));
+                    %s
+                    """.formatted(
+                            directive, serverDirectory, String.join("\n", databaseDirectives)));
             Path entryFile = Files.writeString(
                     serverDirectory.resolve("entries.ldif"),
                     "dn: o=test\nobjectClass: organization\n\n%s\n\n%s\n"
