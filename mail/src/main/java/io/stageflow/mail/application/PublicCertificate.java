@@ -4,14 +4,18 @@ import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProtocols;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.tls.Certificates;
+import io.stageflow.server.tls.HandshakeCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class PublicCertificate {
     private record LoadedCertificate(SslContext context, Instant expiryTime) {}
 
+    private final HandshakeFailures failures = new HandshakeFailures();
     private final @Nullable Supplier<LoadedCertificate> certificate;
 
     PublicCertificate(Settings settings) {
@@ -38,23 +43,32 @@ final class PublicCertificate {
     void registerMetrics(Metrics metrics) {
         Supplier<LoadedCertificate> configured = certificate;
         if (configured != null) {
+            failures.registerMetrics(metrics);
             Certificates.registerExpiryGauge(
                     metrics, "public", () -> configured.get().expiryTime());
         }
     }
 
-    private static LoadedCertificate loadCertificate(Path certificateFile, Path keyFile) throws IOException {
+    private LoadedCertificate loadCertificate(Path certificateFile, Path keyFile) throws IOException {
         X509Certificate[] chain = Certificates.readCertificates(certificateFile);
+        SslContext context = SslContextBuilder.forServer(Certificates.readMatchingKey(keyFile, chain[0]), chain)
+                // OPENSSL would add a finalizer to each connection. A replaced context is not released, because
+                // a handshake may be starting with it.
+                .sslProvider(SslProvider.OPENSSL_REFCNT)
+                // Netty's default compresses the certificate again in each handshake.
+                .option(
+                        OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                        OpenSslCertificateCompressionConfig.newBuilder().build())
+                .build();
+        // Whether clients trust the issuer is not known here.
+        SslContext client = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                .build();
+        for (String protocol : List.of(SslProtocols.TLS_v1_2, SslProtocols.TLS_v1_3)) {
+            HandshakeCheck.requireHandshake(context, client, protocol, certificateFile);
+        }
         return new LoadedCertificate(
-                SslContextBuilder.forServer(Certificates.readMatchingKey(keyFile, chain[0]), chain)
-                        // OPENSSL would add a finalizer to each connection. A replaced context is not released, because
-                        // a handshake may be starting with it.
-                        .sslProvider(SslProvider.OPENSSL_REFCNT)
-                        // Netty's default compresses the certificate again in each handshake.
-                        .option(
-                                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
-                                OpenSslCertificateCompressionConfig.newBuilder().build())
-                        .build(),
-                chain[0].getNotAfter().toInstant());
+                failures.wrapContext(context), chain[0].getNotAfter().toInstant());
     }
 }
