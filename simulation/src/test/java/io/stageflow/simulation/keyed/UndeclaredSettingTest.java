@@ -3,7 +3,7 @@ package io.stageflow.simulation.keyed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.KeyedView;
-import io.stageflow.testsupport.ExpectedFailure;
+import java.time.Duration;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 
@@ -51,15 +51,19 @@ class UndeclaredSettingTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "KB12", message = "state mismatches after the restart")
-    void changedSettingBehindAnInterfaceCausesNoDivergence() {
+    void replicaWithAChangedSettingBehindAnInterfaceIsOutvoted() {
         LedgerCluster cluster = new LedgerCluster(createStage(() -> 0), createStage(() -> 0), createStage(() -> 0));
         cluster.restartNode(0, createStage(() -> 1));
         cluster.sendAmounts(10);
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
 
         assertThat(cluster.machines.listRunningNodes().stream().flatMap(node -> node.listStateMismatches().stream()))
                 .as("state mismatches after the restart")
                 .isEmpty();
+        assertThat(cluster.readBalances()).containsExactly(10, 10, 10);
+
+        cluster.sendAmounts(10);
+        assertThat(cluster.readBalances()).containsExactly(20, 20, 20);
     }
 
     private static LedgerStage createStage(IntSupplier fee) {

@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A replica diverges because its last sequence number is overwritten. */
 class DivergentReplicaTest {
     private static final int GROUP_ID = 0;
-    private static final byte[] LAST_SEQUENCE_KEY = {0, 0, 0, GROUP_ID, 0};
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private final RaftCluster cluster = new RaftCluster(1, 3, _ -> {}, /* hasChecksums= */ true);
@@ -26,21 +25,48 @@ class DivergentReplicaTest {
 
     @ParameterizedTest(name = "offsetFromLeader={0}")
     @ValueSource(ints = {0, 1})
-    void replicaThatDiffersFromBothOthersAnswersNoClient(int offsetFromLeader) {
+    void replicaThatDiffersFromBothOthersIsRebuiltDuringWrites(int offsetFromLeader) {
         int nodeId = (cluster.nodes.getNode(0).groups().getLeaderHint(GROUP_ID) + offsetFromLeader) % 3;
         overwriteSequence(nodeId, 100);
+        for (int step = 0; step < 300; step++) {
+            replicateOperation();
+            cluster.simulation.advanceTime(Duration.ofMillis(30));
+        }
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+
+        long sequence = readSequence(nodeId);
+        assertThat(sequence).isEqualTo(300);
+        assertAllReplicasServe(sequence);
+
+        cluster.nodes.getMachine(nodeId).kill();
+        cluster.nodes.startNodes();
+        cluster.waitUntilHealthy();
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+        assertAllReplicasServe(sequence);
+    }
+
+    @ParameterizedTest(name = "offsetFromLeader={0}")
+    @ValueSource(ints = {0, 1})
+    void replicaThatDiffersAgainAfterItsRebuildAnswersNoClient(int offsetFromLeader) {
+        int nodeId = (cluster.nodes.getNode(0).groups().getLeaderHint(GROUP_ID) + offsetFromLeader) % 3;
+        overwriteSequence(nodeId, 100);
+        replicateOperation();
+        cluster.simulation.advanceTime(Duration.ofSeconds(20));
+        assertAllReplicasServe(1);
+
+        overwriteSequence(nodeId, 1, 100);
         replicateOperation();
         cluster.simulation.advanceTime(Duration.ofSeconds(1));
 
         for (int step = 0; step < 100; step++) {
-            assertThat(readSequence(nodeId)).isEqualTo(1);
+            assertThat(readSequence(nodeId)).isEqualTo(2);
             cluster.simulation.advanceTime(Duration.ofMillis(200));
         }
         assertThat(listServingNodeIds()).hasSize(2).doesNotContain(nodeId);
 
         // The replica still votes, and stores the entries of the other.
         cluster.nodes.getMachine((nodeId + 1) % 3).kill();
-        assertThat(readSequence(nodeId)).isEqualTo(1);
+        assertThat(readSequence(nodeId)).isEqualTo(2);
 
         cluster.nodes.getMachine(nodeId).wipeStorage();
         cluster.nodes.startNodes();
@@ -59,13 +85,29 @@ class DivergentReplicaTest {
         assertThat(listServingNodeIds()).hasSize(3);
     }
 
+    private void assertAllReplicasServe(long sequence) {
+        assertThat(listServingNodeIds())
+                .hasSize(3)
+                .allSatisfy(nodeId -> assertThat(SequenceStateMachine.decodeNumber(cluster.nodes
+                                .getNode(nodeId)
+                                .groups()
+                                .getLocalState(GROUP_ID)
+                                .get(new byte[0])))
+                        .isEqualTo(sequence));
+    }
+
     private void overwriteSequence(int nodeId, long sequence) {
+        overwriteSequence(nodeId, 0, sequence);
+    }
+
+    private void overwriteSequence(int nodeId, int generation, long sequence) {
         cluster.nodes
                 .getNode(nodeId)
                 .environment()
                 .getKeyValueStore()
                 .write(List.of(new KeyValueStore.Mutation(
-                        LAST_SEQUENCE_KEY, SequenceStateMachine.encodeNumber(sequence, Long.BYTES))));
+                        new byte[] {0, 0, 0, GROUP_ID, (byte) generation},
+                        SequenceStateMachine.encodeNumber(sequence, Long.BYTES))));
     }
 
     private void replicateOperation() {

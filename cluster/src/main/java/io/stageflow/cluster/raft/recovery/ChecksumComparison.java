@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
 public final class ChecksumComparison {
     private static final int HISTORY_LENGTH = 512;
     private static final int STEP_DOWN_TICKS = 30;
+    /** An hour. A replica that differs again sooner probably runs other code, which no copy repairs. */
+    private static final int REBUILD_INTERVAL_TICKS = 36_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ChecksumComparison.class);
 
     private final int groupId;
@@ -29,6 +32,7 @@ public final class ChecksumComparison {
     private boolean isInMinority;
     private boolean hasSteppedDown;
     private int stepDownTicksLeft;
+    private int rebuildPauseTicksLeft;
 
     // A ring buffer of the recently applied entries.
     private final long[] indexes = new long[HISTORY_LENGTH];
@@ -85,6 +89,18 @@ public final class ChecksumComparison {
         return !isInMinority && stepDownTicksLeft == 0;
     }
 
+    /** Whether this replica must replace its state with a copy of its leader's. */
+    public boolean needsRebuild() {
+        return isInMinority && rebuildPauseTicksLeft == 0;
+    }
+
+    /** The state stays untrusted until a leader has compared the copy. */
+    public void reportRebuild() {
+        LOGGER.warn("The replica of groupId={} was rebuilt from its leader at index={}", groupId, state.getIndex());
+        rebuildPauseTicksLeft = REBUILD_INTERVAL_TICKS;
+        hasSteppedDown = false;
+    }
+
     public boolean isDivergent(int nodeId) {
         return firstMismatchIndexes.containsKey(nodeId);
     }
@@ -92,6 +108,7 @@ public final class ChecksumComparison {
     /** {@code followerIds} is empty unless this replica leads. */
     public void onTick(List<Integer> followerIds) {
         stepDownTicksLeft = Math.max(0, stepDownTicksLeft - 1);
+        rebuildPauseTicksLeft = Math.max(0, rebuildPauseTicksLeft - 1);
         if (followerIds.isEmpty()) {
             // A match with an earlier leader says nothing about that node's state in a later term.
             lastMatchIndexes.clear();

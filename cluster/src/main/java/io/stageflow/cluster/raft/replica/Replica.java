@@ -138,6 +138,12 @@ final class Replica {
         }
         if (message.hasIsInMinority() && message.getTerm() >= log.getCurrentTerm()) {
             checksums.acceptMinorityVerdict(message.getIsInMinority());
+            if (checksums.needsRebuild()) {
+                // The log cannot undo applied entries, so none may be applied after the last chunk.
+                stopMember();
+                startStateTransfer(senderId);
+                return;
+            }
         }
         if (message.hasElectionTrigger() && !checksums.isStateTrusted()) {
             return;
@@ -153,8 +159,12 @@ final class Replica {
                 message.toBuilder()
                         .setAppend(append.toBuilder().clearFlowSequence())
                         .build());
+        startStateTransfer(senderId);
+    }
+
+    private void startStateTransfer(int sourceId) {
         if (receiver == null) {
-            receiver = new StateReceiver(context, groupId, state, senderId);
+            receiver = new StateReceiver(context, groupId, state, sourceId);
             receiver.start();
         }
     }
@@ -319,7 +329,8 @@ final class Replica {
             leaderlessTicks = 0;
             probe = null;
         } else if (probe == null) {
-            if (++leaderlessTicks % REPROBE_INTERVAL_TICKS == 0 && needsProbe()) {
+            boolean isRebuilding = receiver != null && checksums.needsRebuild();
+            if (!isRebuilding && ++leaderlessTicks % REPROBE_INTERVAL_TICKS == 0 && needsProbe()) {
                 probe = new RecoveryProbe(context, groupId);
             }
         } else if (probe.advance(createReport()) instanceof RecoveryProbe.Decided(ProbeDecision decision)) {
@@ -412,7 +423,10 @@ final class Replica {
         if (receiver != null && receiver.isCancelled()) {
             endStateTransfer();
         } else if (copy != null && !isRestarting) {
-            if (!includes(GroupLog.createPosition(copy.getTerm(), copy.getIndex()))) {
+            if (checksums.needsRebuild() && copy.getIndex() >= state.getIndex()) {
+                installCopy(copy);
+                checksums.reportRebuild();
+            } else if (!includes(GroupLog.createPosition(copy.getTerm(), copy.getIndex()))) {
                 installCopy(copy);
             }
             endStateTransfer();
