@@ -98,7 +98,7 @@ public final class ControlRoutes {
                     200,
                     Math.max(
                             map.listCopysets(nodeId).size(),
-                            map.holdsData(nodeId) || isDeletingBodies(nodeId) ? 1 : 0));
+                            map.holdsData(nodeId) || Objects.equals(askIsEvacuated(nodeId), false) ? 1 : 0));
         });
         server.addRoute(
                 "POST",
@@ -131,7 +131,8 @@ public final class ControlRoutes {
         int nodeId = getIdParameter(exchange);
         ClusterMap map = clusterNode.getMembership().getMap();
         if (!map.removedAddresses().containsKey(nodeId)) {
-            map = submitRemoval(services.operations().getNode(nodeId)).join();
+            map = submitRemoval(services.operations().getNode(nodeId), isFlagSet(exchange, "skip_erasure"))
+                    .join();
         }
         Long heldDigest = removedHostCheck == null
                 ? null
@@ -154,17 +155,15 @@ public final class ControlRoutes {
         return createEpochResponse(map);
     }
 
-    private CompletableFuture<ClusterMap> submitRemoval(NodeInfo node) {
+    private CompletableFuture<ClusterMap> submitRemoval(NodeInfo node, boolean skipsErasure) {
         if (node.nodeId() == nodeSettings.nodeId()) {
             throw new UserError(
                     "nodeId=" + node.nodeId()
                             + " cannot remove itself, because it would stop before its reply. Run the command through another node.");
         }
-        if (node.state() == NodeInfo.State.DRAINING
-                && !clusterNode.getMembership().getMap().holdsData(node.nodeId())
-                && isDeletingBodies(node.nodeId())) {
-            throw new UserError(
-                    "nodeId=%d has not yet deleted its bodies; `node drain` waits for that".formatted(node.nodeId()));
+        if (node.state() != NodeInfo.State.ACTIVE
+                && !clusterNode.getMembership().getMap().holdsData(node.nodeId())) {
+            checkErasure(node, skipsErasure);
         }
         Supplier<NodeCredentials> credentials = nodeSettings.credentials();
         return administration.removeNode(
@@ -176,14 +175,25 @@ public final class ControlRoutes {
                                 Instant.now().getEpochSecond()));
     }
 
-    /** Returns false for a node that does not answer, which may never do so. */
-    private boolean isDeletingBodies(int nodeId) {
-        return Objects.equals(
-                services.operations()
-                        .runOnNode(nodeId, "is-evacuated", "", Boolean.class, PROBE_TIMEOUT)
-                        .join()
-                        .value(),
-                false);
+    private void checkErasure(NodeInfo node, boolean skipsErasure) {
+        Boolean isEvacuated = askIsEvacuated(node.nodeId());
+        if (isEvacuated == null && !skipsErasure) {
+            throw new UserError(("nodeId=%d does not answer, so it cannot delete its data. Erase or destroy its disk"
+                            + " yourself, and pass --skip-erasure (skip_erasure=true).")
+                    .formatted(node.nodeId()));
+        }
+        if (node.state() == NodeInfo.State.DRAINING && Objects.equals(isEvacuated, false)) {
+            throw new UserError(
+                    "nodeId=%d has not yet deleted its bodies; `node drain` waits for that".formatted(node.nodeId()));
+        }
+    }
+
+    /** Returns null for a node that does not answer. */
+    private @Nullable Boolean askIsEvacuated(int nodeId) {
+        return services.operations()
+                .runOnNode(nodeId, "is-evacuated", "", Boolean.class, PROBE_TIMEOUT)
+                .join()
+                .value();
     }
 
     private void addMapRoute(String name, Function<NodeInfo, CompletableFuture<ClusterMap>> change) {

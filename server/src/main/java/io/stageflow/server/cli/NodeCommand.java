@@ -135,12 +135,19 @@ final class NodeCommand implements Callable<Integer> {
             @Mixin AdminOptions admin,
             @Mixin NodeOption node,
             @Option(names = "--keep-token", description = "The host's copy of the admin token is destroyed or trusted.")
-                    boolean keepsToken)
+                    boolean keepsToken,
+            @Option(
+                            names = "--skip-erasure",
+                            description = "The node does not answer, and you erase its disk yourself.")
+                    boolean skipsErasure)
             throws IOException, InterruptedException {
         try (AdminClient client = admin.createClient(nodeId -> nodeId != node.nodeId)) {
             admin.printResult(
                     client.sendRequest(
-                            "POST", "/nodes/remove", Map.of("id", node.nodeId, "keep_token", keepsToken), Object.class),
+                            "POST",
+                            "/nodes/remove",
+                            Map.of("id", node.nodeId, "keep_token", keepsToken, "skip_erasure", skipsErasure),
+                            Object.class),
                     () -> System.out.printf("Node %d is removed.%n", node.nodeId));
         }
     }

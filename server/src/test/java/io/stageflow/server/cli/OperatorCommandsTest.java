@@ -168,7 +168,8 @@ class OperatorCommandsTest {
         try (ServerSocket socket = new ServerSocket(0, 8, InetAddress.ofLiteral("127.0.0.9"))) {
             String address = "127.0.0.9:" + socket.getLocalPort();
             requestJoin(8, address);
-            cluster.waitUntil("node remove --id 8", result -> result.output().contains("nodeId=8 is removed"));
+            cluster.waitUntil("node remove --id 8", result -> result.output().contains("cannot delete its data"));
+            cluster.runCommand("node remove --id 8 --skip-erasure").assertResult(1, "nodeId=8 is removed");
             cluster.runCommand("node remove --id 8").assertResult(1, "holds an admin token that nodeIds=[0, 1, 2");
             cluster.runCommand("node remove --id 8 --keep-token").assertResult(0, "Node 8 is removed");
             cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
