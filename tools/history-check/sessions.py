@@ -61,12 +61,12 @@ class SessionFactory:
                     await client.select_folder()
             yield client
 
-    def transfer_mailbox(self, node: int, direction: str, mailbox: str, maildir: str) -> None:
+    def transfer_mailbox(self, node: int, direction: str, mailbox: str, maildir: str, uid_validity: str = "auto") -> None:
         """Sends the requests of `stageflow mailbox import` or `export`, and blocks until the transfer is complete."""
         scheme = "https" if self.options.credentials else "http"
         token_file = (self.options.credentials or self.options.cluster.parent) / "admin.token"
         headers = {"Authorization": f"Bearer {token_file.read_text().strip()}"}
-        query = urllib.parse.urlencode({"address": mailbox, "maildir": maildir})
+        query = urllib.parse.urlencode({"address": mailbox, "maildir": maildir, "uid_validity": uid_validity})
         url = f"{scheme}://{self.nodes[node]['http']}/mailbox/{direction}?{query}"
         request = urllib.request.Request(url, headers=headers, method="POST")
         try:

@@ -133,7 +133,10 @@ class SingleWriter(SessionFactory):
                 with record_reply(command):
                     if command.kind == "restore":
                         await asyncio.to_thread(self.transfer_mailbox, command.node, "export", command.source, maildir)
-                    await asyncio.to_thread(self.transfer_mailbox, command.node, "import", command.mailbox, maildir)
+                    uid_validity = "keep" if command.kind == "import" else "auto"
+                    await asyncio.to_thread(
+                        self.transfer_mailbox, command.node, "import", command.mailbox, maildir, uid_validity
+                    )
                 return
             if command.kind == "import":
                 command.node = self.select_node()

@@ -61,7 +61,12 @@ public record MigrationRoutes(
                         "uid_validity",
                         Settings.createEnumParser(ImportOptions.UidValidity.class),
                         ImportOptions.UidValidity.AUTO),
-                getOption(exchange, "assume_expunged", Settings::parseBoolean, false));
+                getOption(exchange, "assume_expunged", Settings::parseBoolean, false),
+                getOption(
+                        exchange,
+                        "unknown_files",
+                        Settings.createEnumParser(ImportOptions.UnknownFiles.class),
+                        ImportOptions.UnknownFiles.REFUSE));
     }
 
     private static <T> T getOption(HttpExchange exchange, String name, Settings.ValueParser<T> parser, T defaultValue) {

@@ -192,9 +192,7 @@ record MailboxBackup(StoredMailClient client, TransferJobs jobs, MailboxFiles ta
     private static MailboxImage addExtents(MailboxImage listing, PackWriter packs) {
         MailboxImage.Builder image = listing.toBuilder().clearFolders();
         for (FolderImage folder : listing.getFoldersList()) {
-            FolderImage.Builder copy = image.addFoldersBuilder()
-                    .setSummary(folder.getSummary())
-                    .addAllAbsentSourceUids(folder.getAbsentSourceUidsList());
+            FolderImage.Builder copy = image.addFoldersBuilder().setSummary(folder.getSummary());
             for (MessageImage message : folder.getMessagesList()) {
                 PackExtent extent = packs.findExtent(message.getContent());
                 if (extent != null) {

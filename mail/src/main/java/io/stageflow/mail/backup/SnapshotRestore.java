@@ -166,7 +166,6 @@ public record SnapshotRestore(
             }
             // A repeated import continues in the live folder, not in its copy.
             batch.getFolderBuilder()
-                    .addAllAbsentSourceUids(namePrefix.isEmpty() ? folder.getAbsentSourceUidsList() : List.of())
                     .setSummary(
                             namePrefix.isEmpty()
                                     ? target

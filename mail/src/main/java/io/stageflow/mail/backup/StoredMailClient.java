@@ -60,12 +60,9 @@ public record StoredMailClient(Channel channel) {
         FolderImage.Builder folder = FolderImage.newBuilder().setSummary(summary);
         MessagePageRequest.Builder request =
                 MessagePageRequest.newBuilder().setMailbox(mailbox).setFolder(summary);
-        boolean needsAbsentUids = summary.getImportProgress().getLastSourceUid() > 0;
-        while (needsAbsentUids || folder.getMessagesCount() < summary.getMessageCount()) {
+        while (folder.getMessagesCount() < summary.getMessageCount()) {
             FolderImage page =
                     Codec.decodeTrusted(FolderImage::parseFrom, sendMessage("/mailboxes/messages", request.build()));
-            folder.addAllAbsentSourceUids(page.getAbsentSourceUidsList());
-            needsAbsentUids = false;
             if (page.getMessagesCount() == 0) {
                 break;
             }

@@ -4,23 +4,33 @@ import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.FolderUids;
+import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * COPY and MOVE, in batches. A COPY that gets NO has left no copies (RFC 3501 6.4.7), and a copy that a client may have
- * seen stays. If the session cannot make sure of both, it ends without a tagged reply. Each message of a MOVE is in
- * exactly one folder.
+ * COPY and MOVE. One batch is one command of the stage, and several are a {@link RecordedTransfer}.
+ *
+ * <p>At stage version 3, the session sends the batches. A COPY that gets NO has then left no copies (RFC 3501 6.4.7),
+ * and a copy that a client may have seen stays. If the session cannot make sure of both, it ends without a tagged
+ * reply.
  */
 final class CopyCommand {
     private static final String INTERRUPTION_TEXT = "The COPY was interrupted, and may have copied messages";
     private static final String MOVE_INTERRUPTION_TEXT = "The MOVE may have moved some messages";
+
+    /** Their deltas take less than the 1 MiB of a replicated operation. */
+    private static final int MAX_RANGE_COUNT = 150_000;
 
     private final SelectedFolder folder;
     private final MailboxClient client;
@@ -58,6 +68,9 @@ final class CopyCommand {
 
     /** A refusal follows a COPYUID with every moved message. If that is unknown, the session ends without a reply. */
     void moveMessages(SequenceSet uids) throws IOException {
+        if (runRecordedTransfer(uids, MailboxCommand.Transfer.newBuilder().setIsMove(true), 0)) {
+            return;
+        }
         try {
             moveBatches(uids);
         } catch (MailboxException rejection) {
@@ -90,6 +103,12 @@ final class CopyCommand {
     }
 
     void copyMessages(SequenceSet uids, UserDirectory.Account account, boolean requiresAllMessages) throws IOException {
+        if (runRecordedTransfer(
+                uids,
+                MailboxCommand.Transfer.newBuilder().setRequiresAllMessages(requiresAllMessages),
+                account.quotaBytes())) {
+            return;
+        }
         // These checks find most failures, including outages, while NO is still a certain answer.
         SequenceSet expungedUids = folder.readUnreportedExpunges();
         if (requiresAllMessages
@@ -111,6 +130,52 @@ final class CopyCommand {
             }
             batch.setIndex(batch.getIndex() + 1);
         }
+    }
+
+    /** Returns false, and changes nothing, if {@code uids} fit in one batch or the stage version is below 4. */
+    private boolean runRecordedTransfer(SequenceSet uids, MailboxCommand.Transfer.Builder request, long quotaBytes)
+            throws IOException {
+        Optional<RecordedTransfer> transfer = SequenceSets.countSequences(uids) > FolderUids.BATCH_SIZE
+                ? RecordedTransfer.prepareTransfer(folder.client)
+                : Optional.empty();
+        if (transfer.isEmpty()) {
+            return false;
+        }
+        if (uids.getRangeCount() > MAX_RANGE_COUNT) {
+            throw ImapException.createNo(
+                    "[LIMIT] The UIDs of the messages form more than %d separate ranges".formatted(MAX_RANGE_COUNT));
+        }
+        addRequirements(request, uids, quotaBytes != 0);
+        transfer.get()
+                .runCommand(folder.createCommand(List.of())
+                        .setRequiredTargetName(targetName)
+                        .setQuotaBytes(quotaBytes)
+                        .setStartTransfer(request.setTargetFolderId(targetId).addAllSourceUids(uids.toDeltas())))
+                .ifPresent(result -> {
+                    targetValidity = result.transfer().getNewUidValidity();
+                    targetUidBase = result.transfer().getNewUidBase();
+                    FolderUids.splitBatches(result.sourceUids()).forEach(batch -> addUids(batch, List.of()));
+                    FolderUids.splitBatches(
+                                    SequenceSet.fromDeltas(result.transfer().getNewUidsList()))
+                            .forEach(batch -> addUids(List.of(), batch));
+                });
+        return true;
+    }
+
+    /** Adds the keywords of the messages, and with {@code needsSize} their size, which no single call can read. */
+    private void addRequirements(MailboxCommand.Transfer.Builder request, SequenceSet uids, boolean needsSize) {
+        Set<String> keywords = new LinkedHashSet<>();
+        for (var batches = FolderUids.splitBatches(uids).iterator(); batches.hasNext(); ) {
+            MailboxReply reply = folder.client.readMessages(folder.folderId, batches.next());
+            if (!needsSize && reply.getState().getKeywordsCount() == 0) {
+                break;
+            }
+            for (StoredMessage message : reply.getMessagesList()) {
+                keywords.addAll(Keywords.listKeywords(reply.getState(), message.getKeywordMask()));
+                request.setSizeBytes(request.getSizeBytes() + message.getSizeBytes());
+            }
+        }
+        request.addAllKeywords(keywords);
     }
 
     /** Throws {@code failure} if the COPY can be undone. Otherwise it completes the batch, or ends the session. */
@@ -168,13 +233,17 @@ final class CopyCommand {
         MailboxReply reply = folder.client.executeCommand(command.setRequiredTargetName(targetName));
         isTargetRenumbered |= !newUids.isEmpty() && reply.getNewUidBase() != targetUidBase;
         targetUidBase = reply.getNewUidBase();
-        reply.getUidsList().forEach(uid -> sourceUids.add(folder.getClientUid(uid)));
-        for (long uid : reply.getNewUidsList()) {
+        addUids(reply.getUidsList(), reply.getNewUidsList());
+        targetValidity = reply.getNewUidValidity();
+        return reply;
+    }
+
+    private void addUids(List<Long> storedSourceUids, List<Long> storedNewUids) {
+        storedSourceUids.forEach(uid -> sourceUids.add(folder.getClientUid(uid)));
+        for (long uid : storedNewUids) {
             newUids.add(uid - targetUidBase);
             isTargetRenumbered |= uid - targetUidBase > FolderUids.MAX_CLIENT_UID;
         }
-        targetValidity = reply.getNewUidValidity();
-        return reply;
     }
 
     /**

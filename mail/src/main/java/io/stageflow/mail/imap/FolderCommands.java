@@ -13,6 +13,7 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
 
@@ -71,6 +72,16 @@ record FolderCommands(
             return;
         }
         // RFC 3501 6.3.5: renaming INBOX moves its messages to a new folder.
+        Optional<RecordedTransfer> transfer = RecordedTransfer.prepareTransfer(client);
+        if (transfer.isPresent()) {
+            transfer.get()
+                    .runCommand(MailboxCommand.newBuilder()
+                            .setFolderId(Folders.INBOX.getFolderId())
+                            .setRequiredTargetName(newName)
+                            .setStartTransfer(
+                                    MailboxCommand.Transfer.newBuilder().setIsMove(true)));
+            return;
+        }
         // The query finds most outages while NO is still a certain answer.
         if (client.findFolder(newName).isPresent()) {
             throw new MailboxException(MailboxReply.Status.FOLDER_EXISTS);

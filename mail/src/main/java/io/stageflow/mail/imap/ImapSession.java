@@ -431,7 +431,7 @@ final class ImapSession implements Runnable {
             case OVER_QUOTA -> "[OVERQUOTA] The mailbox would exceed its quota";
             case MESSAGE_EXPUNGED -> "[EXPUNGEISSUED] Another session expunged some of the messages";
             case COPY_ABORTED -> "[UNAVAILABLE] The COPY stalled";
-            case OK, NO_SUCH_COPY, UNSUPPORTED, PREVIOUS_MESSAGE_MISSING, UNRECOGNIZED ->
+            case OK, NO_SUCH_COPY, TRANSFER_UNFINISHED, UNSUPPORTED, PREVIOUS_MESSAGE_MISSING, UNRECOGNIZED ->
                 "[SERVERBUG] The mailbox answered with status=" + status;
         };
     }

@@ -5,6 +5,7 @@ import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.client.ImportCommands;
+import io.stageflow.mail.mailbox.client.ImportedFileClient;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderEntry;
@@ -61,7 +62,8 @@ public record MailboxEraser(MailboxInventory inventory) {
         // A client may have moved messages to a folder that this call had already visited.
         return names.isEmpty()
                 && client.readUsage().join().getMessageCount() == 0
-                && eraseImportRecords(client, listing.getDeletedImportsList());
+                && eraseImportRecords(client, listing.getDeletedImportsList())
+                && ImportedFileClient.eraseNextPart(client);
     }
 
     /** Returns whether there was none. */

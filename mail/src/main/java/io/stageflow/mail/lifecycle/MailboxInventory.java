@@ -27,7 +27,6 @@ import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderImage;
 import io.stageflow.mail.proto.FolderState;
-import io.stageflow.mail.proto.FolderSummary;
 import io.stageflow.mail.proto.KeyCursor;
 import io.stageflow.mail.proto.KeyPage;
 import io.stageflow.mail.proto.MailboxImage;
@@ -130,13 +129,6 @@ public record MailboxInventory(
         int folderId = request.getFolder().getFolderId();
         FolderImage.Builder page = FolderImage.newBuilder();
         try {
-            long lastSourceUid = request.getFolder().getImportProgress().getLastSourceUid();
-            if (request.getPreviousUid() == 0 && lastSourceUid > 0) {
-                page.addAllAbsentSourceUids(SequenceSets.computeIntersection(
-                                fetchUnlistedSourceUids(client, request.getFolder()),
-                                SequenceSets.createRange(1, lastSourceUid + 1))
-                        .toDeltas());
-            }
             SequenceSet uids = SequenceSets.computeIntersection(
                     client.readUids(folderId),
                     SequenceSets.createRange(
@@ -150,19 +142,6 @@ public record MailboxInventory(
             requireDeletedFolder(rejection);
         }
         return page.build();
-    }
-
-    /** Returns the absent source UIDs and those imported since {@code summary}, whose listing omits their messages. */
-    private static SequenceSet fetchUnlistedSourceUids(MailboxClient client, FolderSummary summary) {
-        int folderId = summary.getFolderId();
-        // This query comes first, so that a concurrently imported UID is in at least one result.
-        SequenceSet sourceUids = client.readAbsentSourceUids(folderId);
-        SequenceSet laterUids = SequenceSets.computeIntersection(
-                client.readUids(folderId), SequenceSets.createRange(summary.getLastUid() + 1, Long.MAX_VALUE));
-        FolderUids.splitBatches(laterUids)
-                .flatMap(batch -> client.readMessages(folderId, batch).getMessagesList().stream())
-                .forEach(message -> sourceUids.add(message.getSourceUid()));
-        return sourceUids;
     }
 
     /** Reads at the lowest priority. */

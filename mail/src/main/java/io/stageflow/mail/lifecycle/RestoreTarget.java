@@ -37,6 +37,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /** Writes the content of a backup into this cluster. Methods block and are idempotent. */
 public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source, UserDirectory directory) {
@@ -206,14 +207,9 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
                 .filter(name -> !currentNames.contains(name))
                 .forEach(name ->
                         client.executeCommand(MailboxCommand.newBuilder().setSubscribe(name)));
-        // Other names are subscriptions that a client has added since an earlier run.
-        Folders.listSubscriptions(FolderCatalog.getDefaultInstance()).stream()
-                .filter(currentNames::contains)
-                .filter(name -> !image.getKeepsDefaultSubscriptions()
-                        && name.startsWith(image.getNamePrefix())
-                        && !image.getSubscriptionsList().contains(name))
-                .forEach(name ->
-                        client.executeCommand(MailboxCommand.newBuilder().setUnsubscribe(name)));
+        if (!image.getKeepsDefaultSubscriptions()) {
+            removeDefaultSubscriptions(client, image);
+        }
         try {
             image.getDeletedImportsList()
                     .forEach(progress ->
@@ -221,6 +217,22 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
         } catch (MailboxException rejection) {
             throw new IllegalArgumentException("the snapshot needs a cluster whose nodes are all upgraded", rejection);
         }
+    }
+
+    /** Only the mailbox's first restore does this, because a client may subscribe afterwards. */
+    private void removeDefaultSubscriptions(MailboxClient client, SubscriptionImage image) {
+        String noteName = PROGRESS_NOTE + "-subscriptions:" + DigestUtils.sha256Hex(image.getMailbox());
+        ByteString marker = ByteString.copyFromUtf8("snapshot=")
+                .concat(inventory.registry().updateNote(PROGRESS_NOTE, value -> value));
+        if (inventory.registry().updateNote(noteName, value -> value).equals(marker)) {
+            return;
+        }
+        Folders.listSubscriptions(FolderCatalog.getDefaultInstance()).stream()
+                .filter(name -> name.startsWith(image.getNamePrefix())
+                        && !image.getSubscriptionsList().contains(name))
+                .forEach(name ->
+                        client.executeCommand(MailboxCommand.newBuilder().setUnsubscribe(name)));
+        inventory.registry().updateNote(noteName, _ -> marker);
     }
 
     /** {@code request} holds a {@link RestoreBatch}. */
@@ -258,8 +270,9 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
                 MailboxCommand.Builder replacement = ImportCommands.createReplacement(
                         folderId,
                         state,
-                        summary.hasImportProgress() ? summary.getImportProgress() : ImportProgresses.getProgress(state),
-                        batch.getFolder().getAbsentSourceUidsList());
+                        summary.hasImportProgress()
+                                ? summary.getImportProgress()
+                                : ImportProgresses.getProgress(state));
                 replacement
                         .getReplaceProgressBuilder()
                         .setRestoredSourceName(state.getSourceName())
@@ -327,7 +340,12 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
                         .setSizeBytes(sizeBytes)
                         .build();
                 isAdmitted = session.commitMessage(
-                        command, message, image.getFlags(), upload -> copyContent(contents, sizeBytes, upload));
+                        command,
+                        MailboxCommand.Append.newBuilder()
+                                .setMessage(message)
+                                .setFlags(image.getFlags())
+                                .build(),
+                        upload -> copyContent(contents, sizeBytes, upload));
             }
         }
         session.awaitCommits();

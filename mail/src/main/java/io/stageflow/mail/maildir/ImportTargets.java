@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -28,6 +29,9 @@ import java.util.stream.Stream;
  * deleted here.
  */
 final class ImportTargets {
+    /** {@code folderId} is 0 if a client has deleted the folder. */
+    record EarlierImport(int folderId, long lastSourceUid) {}
+
     private final MailboxClient client;
     private final Map<String, MaildirFolder> sourcesByName = new HashMap<>();
     private final Map<FolderEntry, ImportProgress> progressByFolder = new LinkedHashMap<>();
@@ -46,6 +50,38 @@ final class ImportTargets {
                         !entry.getKey().getName().equals(entry.getValue().getSourceName()))
                 .map(entry -> entry.getKey().getFolderId())
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns the progress from which an import of {@code source} would continue. It renames nothing. */
+    Optional<EarlierImport> findEarlierImport(ImportProgress source, String guid) throws IOException {
+        Optional<FolderEntry> folder = findFolder(source);
+        Optional<ImportProgress> deletedImport = findDeletedImport(source);
+        if (folder.isEmpty() && deletedImport.isPresent()) {
+            return Optional.of(new EarlierImport(0, deletedImport.get().getLastSourceUid()));
+        }
+        if (folder.isEmpty()) {
+            folder = findFolderOfFormerName(source, guid);
+        }
+        return folder.or(() -> progressByFolder.entrySet().stream()
+                        .filter(entry -> entry.getKey().getName().equals(source.getSourceName())
+                                && hasSameOrigin(entry.getValue(), source)
+                                && !hasOtherSource(entry.getValue(), source))
+                        .map(Map.Entry::getKey)
+                        .findFirst())
+                .map(found -> new EarlierImport(
+                        found.getFolderId(),
+                        Objects.requireNonNull(progressByFolder.get(found)).getLastSourceUid()));
+    }
+
+    private Optional<FolderEntry> findFolderOfFormerName(ImportProgress source, String guid) throws IOException {
+        for (Map.Entry<FolderEntry, ImportProgress> entry : progressByFolder.entrySet()) {
+            if (containsGuid(entry.getValue(), guid)
+                    && hasSameOrigin(entry.getValue(), source)
+                    && !hasGuid(getSourceName(entry), guid)) {
+                return Optional.of(entry.getKey());
+            }
+        }
+        return Optional.empty();
     }
 
     /** Returns the folder that has imported from the folder of {@code source}'s name. */
@@ -71,34 +107,29 @@ final class ImportTargets {
      */
     Optional<FolderEntry> followSourceRename(ImportProgress source, String guid, Consumer<String> onWarning)
             throws IOException {
-        for (Map.Entry<FolderEntry, ImportProgress> entry : progressByFolder.entrySet()) {
-            FolderEntry folder = entry.getKey();
-            if (!containsGuid(entry.getValue(), guid)
-                    || !hasSameOrigin(entry.getValue(), source)
-                    || hasGuid(getSourceName(entry), guid)) {
-                continue;
-            }
-            if (folder.equals(Folders.JUNK) && !source.getSourceName().equals(folder.getName())) {
-                return Optional.of(moveImportFromJunk(source.getSourceName()));
-            }
-            if (idsWithOtherNames.contains(folder.getFolderId())
-                    || folder.equals(Folders.INBOX)
-                    || folder.getName().equals(source.getSourceName())) {
-                return Optional.of(folder);
-            }
-            String newName = resolveNameConflict(source, onWarning);
-            MailboxCommand.Rename.Builder rename = MailboxCommand.Rename.newBuilder()
-                    .setName(folder.getName())
-                    .setNewName(newName)
-                    .setExcludesDescendants(!newName.equals(source.getSourceName()) || hasUnmovedDescendant(folder));
-            if (!tryRename(rename) && !tryRename(rename.setExcludesDescendants(true))) {
-                // Before stage version 3, a rename always includes the descendants.
-                return Optional.of(folder);
-            }
-            readProgress();
-            return Optional.of(folder.toBuilder().setName(newName).build());
+        FolderEntry folder = findFolderOfFormerName(source, guid).orElse(null);
+        if (folder == null) {
+            return Optional.empty();
         }
-        return Optional.empty();
+        if (folder.equals(Folders.JUNK) && !source.getSourceName().equals(folder.getName())) {
+            return Optional.of(moveImportFromJunk(source.getSourceName()));
+        }
+        if (idsWithOtherNames.contains(folder.getFolderId())
+                || folder.equals(Folders.INBOX)
+                || folder.getName().equals(source.getSourceName())) {
+            return Optional.of(folder);
+        }
+        String newName = resolveNameConflict(source, onWarning);
+        MailboxCommand.Rename.Builder rename = MailboxCommand.Rename.newBuilder()
+                .setName(folder.getName())
+                .setNewName(newName)
+                .setExcludesDescendants(!newName.equals(source.getSourceName()) || hasUnmovedDescendant(folder));
+        if (!tryRename(rename) && !tryRename(rename.setExcludesDescendants(true))) {
+            // Before stage version 3, a rename always includes the descendants.
+            return Optional.of(folder);
+        }
+        readProgress();
+        return Optional.of(folder.toBuilder().setName(newName).build());
     }
 
     /**
@@ -166,9 +197,8 @@ final class ImportTargets {
         int junkId = Folders.JUNK.getFolderId();
         FolderState junk = client.peekState(junkId).getState();
         ImportProgress progress = ImportProgresses.getProgress(junk);
-        List<Long> absentUidDeltas = client.readAbsentSourceUids(junkId).toDeltas();
         // Fails before any change if the stage version cannot replace a progress.
-        client.executeCommand(ImportCommands.createReplacement(junkId, junk, progress, absentUidDeltas));
+        client.executeCommand(ImportCommands.createReplacement(junkId, junk, progress));
         if (client.findFolder(name).isEmpty()) {
             client.executeCommand(MailboxCommand.newBuilder().setCreateFolder(name));
         }
@@ -186,7 +216,7 @@ final class ImportTargets {
                         .addAllUids(uids)
                         .setMoveToFolderId(targetId)));
         client.executeCommand(ImportCommands.createReplacement(
-                targetId, target, progress.toBuilder().setSourceName(name).build(), absentUidDeltas));
+                targetId, target, progress.toBuilder().setSourceName(name).build()));
         client.executeCommand(ImportCommands.createReplacement(junkId, junk, ImportProgress.getDefaultInstance()));
         readProgress();
         return FolderEntry.newBuilder().setName(name).setFolderId(targetId).build();

@@ -19,7 +19,6 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -292,9 +291,8 @@ public final class MaildirExporter {
                 bodies.add(bodyReader.openBody(
                         StoredMessages.getBodyReference(unopenedFiles.next().getValue()), Priority.DEFERRED));
             }
-            try (InputStream content = new SequenceInputStream(
-                    file.getValue().getHeaderPrefix().newInput(),
-                    bodies.remove().join().openStream())) {
+            try (InputStream content =
+                    MessageFiles.openContent(file.getValue(), bodies.remove().join())) {
                 Files.copy(content, temporaryFile, StandardCopyOption.REPLACE_EXISTING);
             } catch (CompletionException | UnavailableException failure) {
                 if (!BodyUnreadableException.isUnreadableOrLost(failure)) {

@@ -1,8 +1,7 @@
 package io.stageflow.mail.maildir;
 
-import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.GraphRuntime;
-import io.stageflow.core.graph.Upload;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.MailGraph;
@@ -13,6 +12,7 @@ import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.client.ImportCommands;
 import io.stageflow.mail.mailbox.client.ImportSession;
+import io.stageflow.mail.mailbox.client.ImportedFileClient;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.mailbox.client.MessageUploads;
 import io.stageflow.mail.proto.Envelope;
@@ -23,27 +23,25 @@ import io.stageflow.mail.proto.ImportProgress;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One call of an import. */
 public final class MaildirImporter {
     private final ImportSession session;
     private final MailboxClient client;
+    private final BodyReader bodyReader;
     private final ImportOptions options;
     private final BooleanSupplier mayContinue;
     private final List<String> warnings = new ArrayList<>();
@@ -75,10 +73,14 @@ public final class MaildirImporter {
         this.session =
                 new ImportSession(runtime.getSource(MailGraph.IMPORT_STAGE, MailGraph.ENVELOPE), mailbox, mayContinue);
         this.client = new MailboxClient(runtime.getKeyedClient(), mailbox);
+        this.bodyReader = runtime.getBodyReader();
         this.mayContinue = mayContinue;
     }
 
-    /** A folder that fails stops no other. The last call then throws, with a description of each omission. */
+    /**
+     * Compares all folders, imports their new messages, and then copies the changes of earlier ones. A folder that
+     * fails stops no other, but all expunges. The last call then throws, with a description of each omission.
+     */
     public TransferProgress importMailbox(Path root) throws IOException, InterruptedException {
         MaildirTree tree = new MaildirTree(root);
         List<MaildirFolder> folders = tree.listFolders(run.errors::add);
@@ -89,6 +91,16 @@ public final class MaildirImporter {
         }
         exportedMailbox = String.join("", MaildirFolder.readLines(tree.getExportMarker()));
         ImportTargets targets = new ImportTargets(client, folders);
+        if (!run.isApproved) {
+            for (MaildirFolder folder : folders) {
+                if (!run.comparedFolders.contains(folder)
+                        && (!compareFolder(targets, folder) || mustStopAfterFolder())) {
+                    return createProgress(/* isComplete= */ false);
+                }
+            }
+            run.matcher = null;
+            new ImportApproval(client, options, run).approveRun(warnings::add);
+        }
         for (MaildirFolder folder : targets.orderSources(folders)) {
             if (!run.finishedFolders.contains(folder)
                     && (!importFolderOnce(targets, folder) || mustStopAfterFolder())) {
@@ -129,6 +141,65 @@ public final class MaildirImporter {
             throw new IOException("The import is incomplete.\n" + String.join("\n", run.errors));
         }
         return progress;
+    }
+
+    /** Returns false if the call must end. A folder that fails is not imported. */
+    private boolean compareFolder(ImportTargets targets, MaildirFolder folder) throws InterruptedException {
+        try {
+            UidList uidList = new UidList(folder.directory());
+            ImportProgress source = describeSource(folder.name(), uidList);
+            Optional<ImportTargets.EarlierImport> earlierImport = targets.findEarlierImport(source, uidList.getGuid());
+            if (earlierImport.isPresent()) {
+                SourceFolder files = new SourceFolder(folder, options.assumesExpunges());
+                SourceComparison comparison = new SourceComparison(
+                        folder.name(), earlierImport.get(), openRecords(source), files.uidList.getLastUid());
+                if (!comparison.compareFiles(files, this::getMatcher, mayContinue)) {
+                    return false;
+                }
+                run.comparisons.put(folder, comparison);
+            } else if (options.uidValidity() == ImportOptions.UidValidity.AUTO && keepsUidValidity(uidList)) {
+                run.undecidedNames.add(folder.name());
+            }
+        } catch (IOException | InvalidPathException | MailboxException failure) {
+            run.errors.add("directory=" + folder.directory() + ": " + describeFailure(failure));
+            run.finishedFolders.add(folder);
+        }
+        run.comparedFolders.add(folder);
+        return true;
+    }
+
+    private MessageMatcher getMatcher() {
+        if (run.matcher == null) {
+            run.matcher = new MessageMatcher(client, bodyReader);
+        }
+        return run.matcher;
+    }
+
+    private ImportProgress describeSource(String name, UidList uidList) {
+        return ImportProgress.newBuilder()
+                .setSourceName(name)
+                .setSourceUidValidity(uidList.getUidValidity())
+                .setSourceId(exportedMailbox.isEmpty() ? uidList.getGuid() : FolderGuid.hashText(exportedMailbox))
+                .setSourceGuid(exportedMailbox.isEmpty() ? "" : uidList.getGuid())
+                .build();
+    }
+
+    /** The record of a folder with a GUID outlasts its rename. */
+    private ImportedFileClient openRecords(ImportProgress source) {
+        String guid = exportedMailbox.isEmpty() ? source.getSourceId() : source.getSourceGuid();
+        return new ImportedFileClient(
+                client,
+                MessageFiles.hashText(source.getSourceId() + "/"
+                        + (guid.isEmpty() ? source.getSourceUidValidity() + "/" + source.getSourceName() : guid)));
+    }
+
+    private boolean keepsUidValidity(UidList uidList) {
+        return uidList.hasFile()
+                && switch (options.uidValidity()) {
+                    case AUTO -> exportedMailbox.isEmpty();
+                    case KEEP -> true;
+                    case NEW -> false;
+                };
     }
 
     private boolean mustStopAfterFolder() {
@@ -174,8 +245,10 @@ public final class MaildirImporter {
         if (renamedFolder.isPresent() && !importFolderOnce(targets, renamedFolder.get())) {
             return false;
         }
-        MailboxCommand.Builder command =
-                prepareTarget(targets, folder.name(), source).orElse(null);
+        SourceComparison comparison = run.comparisons.get(folder);
+        SequenceSet unknownUids = comparison == null ? new SequenceSet() : comparison.unknownUids;
+        MailboxCommand.Builder command = prepareTarget(targets, folder.name(), source.uidList, !unknownUids.isEmpty())
+                .orElse(null);
         if (command == null) {
             // No message is above the last UID. The pass finds the files that have no UID yet.
             source.visitMessages(source.uidList.getLastUid(), (_, _) -> true);
@@ -188,7 +261,7 @@ public final class MaildirImporter {
         }
         MailboxCommand.Import.Builder action = command.getImportMessagesBuilder();
         boolean isResumed = action.getPreviousSourceUid() > 0;
-        if (isResumed && !importReappearedMessages(source, command.build())) {
+        if (!unknownUids.isEmpty() && !importUnknownFiles(source, unknownUids, command.build())) {
             return false;
         }
         boolean isComplete = source.visitMessages(action.getPreviousSourceUid(), (uid, file) -> {
@@ -216,70 +289,61 @@ public final class MaildirImporter {
         return isComplete;
     }
 
-    /** Imports the files that absent source UIDs now have. Returns false if the call must end. */
-    private boolean importReappearedMessages(SourceFolder source, MailboxCommand template)
+    /** Removes the imported ones from {@code unknownUids}. Returns false if the call must end. */
+    private boolean importUnknownFiles(SourceFolder source, SequenceSet unknownUids, MailboxCommand template)
             throws IOException, InterruptedException {
-        SequenceSet absentUids = client.readAbsentSourceUids(template.getFolderId());
-        SequenceSet uploadedUids = new SequenceSet();
-        boolean isComplete = source.visitSelectedMessages(absentUids, (uid, file) -> {
+        Long2LongMap uploadedIds = new Long2LongLinkedOpenHashMap();
+        boolean isComplete = source.visitSelectedMessages(unknownUids, (uid, file) -> {
             if (file == null) {
                 return true;
             }
             MailboxCommand.Builder command = template.toBuilder();
             command.getImportMessagesBuilder().setHasReappearedUids(true).setPreviousSourceUid(uid - 1);
-            uploadedUids.add(uid);
-            return commitFile(command, uid, file, source.parseFlags(uid, file));
+            if (!commitFile(command, uid, file, source.parseFlags(uid, file))) {
+                return false;
+            }
+            uploadedIds.put(uid, MessageFiles.computeFileId(file));
+            return true;
         });
         session.awaitCommits();
-        if (isComplete && !uploadedUids.isEmpty()) {
-            SequenceSet rejectedUids =
-                    SequenceSets.computeIntersection(uploadedUids, client.readAbsentSourceUids(template.getFolderId()));
-            if (!rejectedUids.isEmpty()) {
+        Long2LongMap recordedIds =
+                new ImportedFileClient(client, template.getImportMessages().getOriginId()).readFileIds();
+        for (long uid : uploadedIds.keySet().toLongArray()) {
+            if (recordedIds.get(uid) != uploadedIds.get(uid)) {
                 throw new IOException("the message of uid=%d was rejected. The limit is %d keywords per folder."
-                        .formatted(rejectedUids.getRange(0).start(), Keywords.MAX_COUNT));
+                        .formatted(uid, Keywords.MAX_COUNT));
             }
+            unknownUids.removeRange(uid, uid + 1);
         }
         return isComplete;
     }
 
     /**
      * Creates the folder if needed, and returns the command that continues its import. Returns nothing if a client has
-     * deleted the folder and the source has no later or reappeared message.
+     * deleted the folder and the source has no later or unknown file.
      */
     private Optional<MailboxCommand.Builder> prepareTarget(
-            ImportTargets targets, String name, SourceFolder sourceFolder) throws IOException, InterruptedException {
-        UidList uidList = sourceFolder.uidList;
-        boolean keepsUidValidity = uidList.hasFile()
-                && switch (options.uidValidity()) {
-                    case AUTO -> exportedMailbox.isEmpty();
-                    case KEEP -> true;
-                    case NEW -> false;
-                };
+            ImportTargets targets, String name, UidList uidList, boolean hasUnknownFiles) throws IOException {
         String guid = uidList.getGuid();
-        ImportProgress source = ImportProgress.newBuilder()
-                .setSourceName(name)
-                .setSourceUidValidity(uidList.getUidValidity())
-                .setSourceId(exportedMailbox.isEmpty() ? guid : FolderGuid.hashText(exportedMailbox))
-                .setSourceGuid(exportedMailbox.isEmpty() ? "" : guid)
-                .build();
+        ImportProgress source = describeSource(name, uidList);
+        Optional<FolderEntry> earlierTarget = targets.findFolder(source);
+        Optional<ImportProgress> deletedImport =
+                earlierTarget.isPresent() ? Optional.empty() : targets.findDeletedImport(source);
+        // Clients may have used further UIDs of a deleted folder, and a restored cluster has not retired its value.
+        boolean keepsUidValidity = keepsUidValidity(uidList) && deletedImport.isEmpty();
         MailboxCommand.Import.Builder action = MailboxCommand.Import.newBuilder()
                 .setSourceName(name)
                 .setSourceUidValidity(source.getSourceUidValidity())
                 .setSourceId(source.getSourceId())
                 .setSourceGuid(source.getSourceGuid())
                 .setReservedSourceUid(uidList.getLastUid())
+                .setOriginId(openRecords(source).originId())
                 .setRenewsUidValidity(!keepsUidValidity);
-        Optional<FolderEntry> earlierTarget = targets.findFolder(source);
-        Optional<ImportProgress> deletedImport =
-                earlierTarget.isPresent() ? Optional.empty() : targets.findDeletedImport(source);
         if (deletedImport.isPresent()) {
             warnings.add(
                     "folder=%s was deleted here after an earlier import. Its messages of that import are not added again unless you rename its directory."
                             .formatted(name));
-            SequenceSet absentUids = SequenceSet.fromDeltas(deletedImport.get().getAbsentSourceUidsList());
-            boolean hasReappearedFile = !sourceFolder.visitSelectedMessages(absentUids, (_, file) -> file == null);
-            if (!hasReappearedFile
-                    && uidList.getLastUid() <= deletedImport.get().getLastSourceUid()) {
+            if (!hasUnknownFiles && uidList.getLastUid() <= deletedImport.get().getLastSourceUid()) {
                 return Optional.empty();
             }
         } else if (earlierTarget.isEmpty()) {
@@ -301,11 +365,10 @@ public final class MaildirImporter {
         run.targetFolderIds.add(folderId);
         MailboxReply target = client.peekState(folderId);
         if (deletedImport.isPresent() && target.getState().getSourceUidValidity() == 0) {
-            client.executeCommand(ImportCommands.createReplacement(
-                    folderId,
-                    target.getState(),
-                    deletedImport.get(),
-                    deletedImport.get().getAbsentSourceUidsList()));
+            client.executeCommand(MailboxCommand.newBuilder()
+                    .setFolderId(folderId)
+                    .setUidValidityFloor(source.getSourceUidValidity()));
+            client.executeCommand(ImportCommands.createReplacement(folderId, target.getState(), deletedImport.get()));
             target = client.peekState(folderId);
         }
         FolderState state = target.getState();
@@ -326,19 +389,29 @@ public final class MaildirImporter {
     }
 
     private void copyChanges(MaildirFolder folder, int folderId) throws IOException, InterruptedException {
-        SourceChanges changes =
-                new SourceChanges(client, folderId, new SourceFolder(folder, options.assumesExpunges()));
-        if (changes.countExpunges() > 0) {
-            if (!run.hasSourceFiles) {
-                // The old server's mailbox was probably emptied after the migration.
-                run.errors.add(
-                        "The Maildir has no message left, so folder=%s keeps its messages.".formatted(folder.name()));
-                return;
+        SourceFolder source = new SourceFolder(folder, options.assumesExpunges());
+        SourceComparison comparison = run.comparisons.get(folder);
+        // A message that has left its folder during this run may be in one that was imported before that.
+        SequenceSet retainedUids =
+                comparison == null ? SequenceSets.createRange(1, Long.MAX_VALUE) : comparison.listedUids;
+        SourceChanges changes = new SourceChanges(client, folderId, source, retainedUids);
+        changes.applyFlags();
+        long expungeCount = changes.countExpunges();
+        if (run.errors.isEmpty() && (run.hasSourceFiles || expungeCount == 0)) {
+            changes.applyExpunges(openRecords(describeSource(folder.name(), source.uidList)));
+            if (expungeCount > 0) {
+                warnings.add("folder=%s: expunged %d messages that have left the Maildir."
+                        .formatted(folder.name(), expungeCount));
             }
-            warnings.add("folder=%s: expunged %d messages that have left the Maildir."
-                    .formatted(folder.name(), changes.countExpunges()));
+        } else if (expungeCount > 0) {
+            // Without any file, the old server's mailbox was probably emptied after the migration.
+            run.errors.add(
+                    run.hasSourceFiles
+                            ? "folder=%s keeps %d messages that have left it, because they may be in a folder that has failed."
+                                    .formatted(folder.name(), expungeCount)
+                            : "The Maildir has no message left, so folder=%s keeps its messages."
+                                    .formatted(folder.name()));
         }
-        changes.applyChanges();
     }
 
     private void reportRemovedFolders(ImportTargets targets) {
@@ -358,42 +431,14 @@ public final class MaildirImporter {
                 .setReceivedEpochSeconds(ExportedFolder.readReceivedEpochSeconds(file))
                 .setSizeBytes(Files.size(file))
                 .build();
-        return session.commitMessage(command, message, flags, upload -> uploadFile(file, upload));
-    }
-
-    /**
-     * Returns the uploaded size. A bare LF becomes CRLF, as Dovecot serves it. An export has the exact bytes already.
-     */
-    private static long uploadFile(Path file, Upload<Envelope> upload) throws IOException {
-        long sizeBytes = 0;
-        boolean convertsBreaks = !ExportedFolder.isExportedFile(file);
-        byte previous = 0;
-        try (InputStream stream = Files.newInputStream(file)) {
-            for (byte[] chunk = stream.readNBytes(Body.CHUNK_SIZE_BYTES / 4);
-                    chunk.length > 0;
-                    chunk = stream.readNBytes(Body.CHUNK_SIZE_BYTES / 4)) {
-                if (sizeBytes == 0 && isCompressed(chunk)) {
-                    throw new IOException(
-                            "file=" + file + " is compressed or encrypted; convert the Maildir to plain files first");
-                }
-                ByteBuffer converted = ByteBuffer.allocate(2 * chunk.length);
-                for (byte value : chunk) {
-                    if (convertsBreaks && value == '\n' && previous != '\r') {
-                        converted.put((byte) '\r');
-                    }
-                    converted.put(value);
-                    previous = value;
-                }
-                sizeBytes += converted.position();
-                MessageUploads.awaitCompletion(upload.writeBody(converted.flip()));
-            }
-        }
-        return sizeBytes;
-    }
-
-    /** Recognizes gzip, zstd, bzip2, xz, and Dovecot's LZ4 and encrypted formats. */
-    private static boolean isCompressed(byte[] start) {
-        return Stream.of("1f8b", "28b52ffd", "425a68", "fd377a58", "446f7665636f742d4c5a34", "43525950544544")
-                .anyMatch(HexFormat.of().formatHex(Arrays.copyOf(start, 11))::startsWith);
+        return session.commitMessage(
+                command,
+                MailboxCommand.Append.newBuilder()
+                        .setMessage(message)
+                        .setFlags(flags)
+                        .setFileId(MessageFiles.computeFileId(file))
+                        .build(),
+                upload -> MessageFiles.readContent(
+                        file, chunk -> MessageUploads.awaitCompletion(upload.writeBody(chunk))));
     }
 }

@@ -4,6 +4,7 @@ import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Keywords;
+import io.stageflow.mail.mailbox.client.ImportedFileClient;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.FolderState;
@@ -29,7 +30,12 @@ final class SourceChanges {
     private final SequenceSet expungedUids = new SequenceSet();
     private final Map<FlagSet, SequenceSet> uidsByNewFlags = new LinkedHashMap<>();
 
-    SourceChanges(MailboxClient client, int folderId, SourceFolder source) throws IOException, InterruptedException {
+    /** The source UIDs that are not known to be expunged. */
+    private final SequenceSet presentUids;
+
+    /** The messages of {@code retainedUids}, which are source UIDs, are not expunged. */
+    SourceChanges(MailboxClient client, int folderId, SourceFolder source, SequenceSet retainedUids)
+            throws IOException, InterruptedException {
         this.client = new MailboxClient(
                 client.keyedClient(),
                 client.mailbox(),
@@ -37,34 +43,36 @@ final class SourceChanges {
         this.folderId = folderId;
         Map<FlagSet, Integer> flagIndexes = new LinkedHashMap<>();
         LongStream.Builder entries = LongStream.builder();
-        SequenceSet unknownUids = SequenceSets.createRange(source.uidList.getLastUid() + 1, Long.MAX_VALUE);
+        presentUids = retainedUids.copy();
+        presentUids.addRange(source.uidList.getLastUid() + 1, Long.MAX_VALUE);
         source.visitMessages(0, (uid, file) -> {
-            if (file == null) {
-                unknownUids.add(uid);
-            } else {
+            presentUids.add(uid);
+            if (file != null) {
                 entries.add((uid << FLAG_INDEX_BITS)
                         + flagIndexes.computeIfAbsent(source.parseFlags(uid, file), _ -> flagIndexes.size()));
             }
             return true;
         });
         source.requireAllListed();
-        compareMessages(entries.build().toArray(), List.copyOf(flagIndexes.keySet()), unknownUids);
+        compareMessages(entries.build().toArray(), List.copyOf(flagIndexes.keySet()));
     }
 
     /** Each of the ascending {@code entries} is a source UID, with an index of {@code flagSets} in the low bits. */
-    private void compareMessages(long[] entries, List<FlagSet> flagSets, SequenceSet unknownUids) {
+    private void compareMessages(long[] entries, List<FlagSet> flagSets) {
         FolderUids.splitBatches(client.readUids(folderId)).forEach(batch -> {
             MailboxReply reply = client.readMessages(folderId, batch);
             for (StoredMessage message : reply.getMessagesList()) {
                 long sourceUid = message.getSourceUid();
-                if (sourceUid == 0 || unknownUids.contains(sourceUid)) {
+                if (sourceUid == 0) {
                     continue;
                 }
                 long start = sourceUid << FLAG_INDEX_BITS;
                 // No entry equals start - 1, so the search returns an insertion point.
                 int index = -Arrays.binarySearch(entries, start - 1) - 1;
                 if (index == entries.length || entries[index] >> FLAG_INDEX_BITS != sourceUid) {
-                    expungedUids.add(message.getUid());
+                    if (!presentUids.contains(sourceUid)) {
+                        expungedUids.add(message.getUid());
+                    }
                     continue;
                 }
                 FlagSet flags = flagSets.get((int) (entries[index] - start));
@@ -93,8 +101,20 @@ final class SourceChanges {
         return SequenceSets.countSequences(expungedUids);
     }
 
-    void applyChanges() {
+    /** Deletes the records of the files first, so that one that returns is unknown even after an interruption. */
+    void applyExpunges(ImportedFileClient records) {
+        SequenceSet removedUids = new SequenceSet();
+        records.readFileIds()
+                .keySet()
+                .longStream()
+                .filter(uid -> !presentUids.contains(uid))
+                .sorted()
+                .forEach(removedUids::add);
+        records.setFileIds(removedUids, _ -> 0);
         executeCommands(MailboxCommand.newBuilder().setExpungeIfDeleted(false), expungedUids);
+    }
+
+    void applyFlags() {
         uidsByNewFlags.forEach(
                 (flags, uids) -> executeCommands(MailboxCommand.newBuilder().setReplaceFlags(flags), uids));
     }

@@ -1,26 +1,26 @@
 package io.stageflow.mail.imap;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stageflow.core.util.SequenceSet;
-import io.stageflow.mail.lifecycle.MailboxInventory;
+import io.stageflow.mail.mailbox.InterceptingClient;
 import io.stageflow.mail.maildir.ImportOptions;
+import io.stageflow.mail.maildir.ImportOptions.UidValidity;
+import io.stageflow.mail.maildir.ImportOptions.UnknownFiles;
 import io.stageflow.mail.maildir.MaildirImporter;
-import io.stageflow.mail.proto.FolderImage;
-import io.stageflow.mail.proto.FolderSummary;
-import io.stageflow.mail.proto.MessagePageRequest;
-import io.stageflow.testsupport.ExpectedFailure;
+import io.stageflow.mail.proto.MailboxCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repeated imports of a Maildir in which UIDs reappear or folders take the names of others. */
@@ -53,7 +53,8 @@ class ChangedMaildirTest {
         writeFolder(".Archive", 8);
         writeFolder("", 7, 2, 4, uid);
 
-        assertThat(importMaildir()).isOne();
+        assertRefusal("folder=INBOX has 1 unknown files", "uid=" + uid + " file=" + maildir.resolve("cur/m" + uid));
+        assertThat(importMaildir(UnknownFiles.IMPORT)).isOne();
         assertThat(importMaildir()).isZero();
         assertMessageCount("INBOX", 3);
         assertMessageCount("Archive", 0);
@@ -68,24 +69,97 @@ class ChangedMaildirTest {
         importMaildir();
         writeFolder("", 7, 1, 2, 4);
 
-        assertThat(importMaildir()).isEqualTo(2);
+        assertRefusal("has 2 unknown files");
+        assertThat(importMaildir(UnknownFiles.IMPORT)).isEqualTo(2);
         runCommand("STORE 1:* +FLAGS (\\Deleted)");
         runCommand("EXPUNGE");
         assertThat(importMaildir()).isZero();
         assertMessageCount("INBOX", 0);
     }
 
-    @Test
-    @ExpectedFailure(issue = "OC1", message = "imported messages whose UID was absent before the upgrade")
-    void importAddsAMessageWhoseUidWasAbsentBeforeTheUpgrade() throws Exception {
-        fixture.runtime.getKeyedClient().setStageVersion(2);
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void importAfterTheUpgradeListsOnlyFilesWithoutAMessage(int stageVersion) throws Exception {
+        fixture.runtime.getKeyedClient().setStageVersion(stageVersion);
+        writeFolder("", 7, 2, 3, 4);
         importMaildir();
-        fixture.runtime.getKeyedClient().setStageVersion(3);
-        writeFolder("", 7, 1, 2, 4);
+        runCommand("STORE 1 +FLAGS (\\Seen)");
+        runCommand("MOVE 2 Junk");
+        writeFolder("", 7, 1, 2, 3, 4);
+        assertRefusal("has 1 unknown files", "once all nodes are upgraded");
+        fixture.runtime.getKeyedClient().setStageVersion(4);
 
-        assertThat(importMaildir())
-                .as("imported messages whose UID was absent before the upgrade")
-                .isOne();
+        assertRefusal("has 1 unknown files", "uid=1 ");
+        assertThat(importMaildir(UnknownFiles.IMPORT)).isOne();
+        runCommand("STORE 1:* +FLAGS (\\Deleted)");
+        runCommand("EXPUNGE");
+        assertThat(importMaildir()).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"IMPORT", "SKIP"})
+    void messageStaysIfTheSourceGivesItsUidToAnotherFile(UnknownFiles decision) throws Exception {
+        importMaildir();
+        writeFolder("", 7, 2);
+        Files.writeString(maildir.resolve("cur/other:2,S"), "\nx");
+        Files.writeString(maildir.resolve("dovecot-uidlist"), "4 :other\n", StandardOpenOption.APPEND);
+
+        assertRefusal("has 1 unknown files", "uid=4 ");
+        assertThat(importMaildir(decision)).isEqualTo(decision == UnknownFiles.IMPORT ? 1 : 0);
+        assertThat(importMaildir()).isZero();
+        writeFolder("", 7, 2);
+        Files.delete(maildir.resolve("cur/other:2,S"));
+        importMaildir();
+
+        assertThat(runCommand("UID SEARCH UNSEEN")).isEqualTo("* SEARCH 2 4\n");
+        assertMessageCount("INBOX", 2);
+    }
+
+    @Test
+    void importRefusesAnOlderCopyWithoutUnknownFiles() throws Exception {
+        importMaildir();
+        writeFolder("", 7, 2);
+        Files.writeString(maildir.resolve("dovecot-uidlist"), "3 V7 Ga7 N3\n2 :m2\n");
+
+        assertRefusal("folder=INBOX ends at uid=2, but an earlier import has reached uid=5");
+        importMaildir(UnknownFiles.IMPORT);
+        writeFolder("", 7, 2);
+        importMaildir();
+
+        assertMessageCount("INBOX", 2);
+    }
+
+    @Test
+    void firstImportOfAFolderNeedsAChoiceOfUidValidity() throws Exception {
+        ImportOptions noOptions = TestImportOptions.createOptions(UidValidity.AUTO, false);
+        assertThatThrownBy(() -> importMaildir(noOptions)).hasMessageContaining("Pass --uid-validity keep");
+        assertThat(importMaildir()).isEqualTo(2);
+        assertThat(importMaildir(noOptions)).isZero();
+        writeFolder(".Work", 8, 1);
+
+        assertThatThrownBy(() -> importMaildir(noOptions)).hasMessageContaining("folder=Work");
+        assertThat(runCommand("LIST \"\" *")).doesNotContain("Work");
+    }
+
+    @Test
+    void messageThatMovesDuringTheImportStaysUntilTheNextOne() throws Exception {
+        writeFolder(".Archive", 8, 1, 2);
+        importMaildir();
+        fixture.requests.interceptCommand(MailboxCommand::hasImportMessages, InterceptingClient.runBefore(() -> {
+            writeFolder(".Archive", 8, 2);
+            return "";
+        }));
+
+        new MaildirImporter(
+                        fixture.createInterceptedRuntime(),
+                        ImapFixture.USER,
+                        TestImportOptions.selectOptions(maildir),
+                        () -> true)
+                .importMailbox(maildir);
+
+        assertMessageCount("Archive", 2);
+        importMaildir();
+        assertMessageCount("Archive", 1);
     }
 
     @Test
@@ -140,13 +214,12 @@ class ChangedMaildirTest {
         writeFolder(".Review", 8, 1, 4);
         Files.move(review.resolve("cur/m1"), review.resolve("cur/m1:2,S"));
 
-        importMaildir();
+        importMaildir(UnknownFiles.IMPORT);
 
         assertThat(runCommand("STATUS Review (MESSAGES UNSEEN)")).contains("MESSAGES 2 UNSEEN 1");
     }
 
     @Test
-    @ExpectedFailure(issue = "XT1", message = "copies of the moved message")
     void importOfARestoredMaildirKeepsOneCopyOfAMovedMessage() throws Exception {
         writeFolder("", 7);
         writeFolder(".Archive", 8, 1);
@@ -155,6 +228,9 @@ class ChangedMaildirTest {
         moveFirstFile(".Archive", "");
         Files.writeString(maildir.resolve(".Archive/dovecot-uidlist"), "3 V8 Ga8 N1\n");
 
+        assertRefusal("folder=Archive ends at uid=0", "folder=INBOX has 1 unknown files");
+        importMaildir(UnknownFiles.SKIP);
+        writeFolder(".Archive", 8);
         importMaildir();
 
         assertThat(countMessages("INBOX") + countMessages("Archive"))
@@ -163,7 +239,6 @@ class ChangedMaildirTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "XT2", message = "imported messages that a client had expunged")
     void importKeepsAClientsExpungeOfAMessageThatReturnsToItsFormerFolder() throws Exception {
         writeFolder("", 7, 1, 2);
         importMaildir();
@@ -180,7 +255,8 @@ class ChangedMaildirTest {
         moveFirstFile(".Archive", "");
         writeFolder(".Archive", 8);
 
-        assertThat(importMaildir())
+        assertRefusal("folder=INBOX has 1 unknown files");
+        assertThat(importMaildir(UnknownFiles.SKIP) + importMaildir())
                 .as("imported messages that a client had expunged")
                 .isZero();
     }
@@ -212,7 +288,8 @@ class ChangedMaildirTest {
         writeFolder("", 7, 4);
         writeFolder(".Work", 8, 2, 3);
 
-        assertThat(importMaildir()).isOne();
+        assertRefusal("folder=Work has 1 unknown files");
+        assertThat(importMaildir(UnknownFiles.IMPORT)).isOne();
         assertThat(importMaildir()).isZero();
         assertMessageCount("INBOX", 1);
         assertMessageCount("Work", 1);
@@ -223,36 +300,29 @@ class ChangedMaildirTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "XT5", message = "folder=Archive was imported from another Maildir")
-    void newFolderTakesTheNameOfADeletedOne() throws Exception {
+    void importExpungesNothingWhileAFolderFails() throws Exception {
         writeFolder(".Archive", 8, 1, 3);
         importMaildir();
         writeFolder("", 7, 4);
         writeFolder(".Archive", 9, 2);
 
-        assertThatCode(this::importMaildir).doesNotThrowAnyException();
-        assertMessageCount("Archive", 1);
-        assertMessageCount("Archive-8", 2);
+        assertThatThrownBy(this::importMaildir)
+                .hasMessageContainingAll("folder=Archive was imported from another Maildir", "folder=INBOX keeps 1");
+        assertMessageCount("INBOX", 2);
+
+        Files.move(maildir.resolve(".Archive"), maildir.resolve(".New"));
+        assertThat(importMaildir()).isOne();
+        assertMessageCount("INBOX", 1);
+        assertMessageCount("Archive", 2);
     }
 
-    @Test
-    void backupListingKeepsAUidAbsentThatIsImportedAfterItsSummary() throws Exception {
-        importMaildir();
-        MailboxInventory inventory = new MailboxInventory(null, fixture.requests, null, null, null);
-        FolderSummary summary =
-                inventory.summarizeMailbox(ImapFixture.USER).getFolders(0).getSummary();
-        writeFolder("", 7, 2, 3, 4);
-        assertThat(importMaildir()).isOne();
-
-        FolderImage listing = inventory.listMessages(MessagePageRequest.newBuilder()
-                .setMailbox(ImapFixture.USER)
-                .setFolder(summary)
-                .build());
-
-        assertThat(listing.getMessagesCount()).isEqualTo(2);
-        SequenceSet expectedUids = new SequenceSet();
-        List.of(1L, 3L, 5L).forEach(expectedUids::add);
-        assertThat(SequenceSet.fromDeltas(listing.getAbsentSourceUidsList())).isEqualTo(expectedUids);
+    private void assertRefusal(String... expectedTexts) throws IOException {
+        String status = runCommand("STATUS INBOX (MESSAGES UNSEEN UIDNEXT UIDVALIDITY)");
+        assertThatThrownBy(this::importMaildir)
+                .hasMessageStartingWith("The import is refused")
+                .hasMessageContainingAll(expectedTexts);
+        assertThat(runCommand("STATUS INBOX (MESSAGES UNSEEN UIDNEXT UIDVALIDITY)"))
+                .isEqualTo(status);
     }
 
     /** Keeps the modification time, which is the message's date. */
@@ -270,7 +340,15 @@ class ChangedMaildirTest {
 
     /** Returns the number of imported messages. */
     private long importMaildir() throws Exception {
-        return new MaildirImporter(fixture.runtime, ImapFixture.USER, ImportOptions.DEFAULT, () -> true)
+        return importMaildir(UnknownFiles.REFUSE);
+    }
+
+    private long importMaildir(UnknownFiles decision) throws Exception {
+        return importMaildir(new ImportOptions(UidValidity.KEEP, false, decision));
+    }
+
+    private long importMaildir(ImportOptions options) throws Exception {
+        return new MaildirImporter(fixture.runtime, ImapFixture.USER, options, () -> true)
                 .importMailbox(maildir)
                 .messageCount();
     }

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a command that fails leaves behind. */
+/** What a command that fails leaves behind at stage version 3, where the session sends each batch of a COPY. */
 class FailedCommandTest {
     private static final Interceptor LOSE_REPLY =
             sendRequest -> sendRequest.get().thenCompose(_ -> ImapFixture.createUnavailableReply());
@@ -36,6 +36,7 @@ class FailedCommandTest {
     @BeforeEach
     void openFixture(@TempDir Path directory) throws IOException {
         fixture = new ImapFixture(directory);
+        fixture.runtime.getKeyedClient().setStageVersion(3);
         Stream.of("\na", "\nb", "\nc", "\nd").forEach(fixture::deliverMessage);
         client = fixture.selectInbox();
         for (int messageCount = 4; messageCount < 1024; messageCount *= 2) {

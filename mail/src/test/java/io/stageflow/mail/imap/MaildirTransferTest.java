@@ -43,14 +43,20 @@ class MaildirTransferTest {
                 ImapFixture second = new ImapFixture(directory.resolve("b"))) {
             int[] remainingChecks = {1};
             TransferProgress progress = new MaildirImporter(
-                            first.runtime, ImapFixture.USER, ImportOptions.DEFAULT, () -> remainingChecks[0]-- > 0)
+                            first.runtime,
+                            ImapFixture.USER,
+                            TestImportOptions.selectOptions(maildir),
+                            () -> remainingChecks[0]-- > 0)
                     .importMailbox(maildir);
             assertThat(progress.queueIdRanges()).singleElement().asString().matches("(\\S+) to \\1");
             assertThat(progress).isEqualTo(new TransferProgress(1, false, List.of(), progress.queueIdRanges()));
             assertThat(importAll(first, maildir)).isEqualTo(3);
             assertThat(importAll(first, maildir)).isZero();
             exportAll(first, directory.resolve("export"));
-            assertThat(importAll(second, directory.resolve("export"), new ImportOptions(UidValidity.KEEP, false))
+            assertThat(importAll(
+                                    second,
+                                    directory.resolve("export"),
+                                    TestImportOptions.createOptions(UidValidity.KEEP, false))
                             .messageCount())
                     .isEqualTo(4);
 
@@ -162,7 +168,11 @@ class MaildirTransferTest {
     void renumbersMessagesThatAFolderInUseCannotKeep() throws Exception {
         try (ImapFixture fixture = new ImapFixture(directory.resolve("a"))) {
             Collections.nCopies(8, "\nearlier").forEach(fixture::deliverMessage);
-            assertThat(new MaildirImporter(fixture.runtime, ImapFixture.USER, ImportOptions.DEFAULT, () -> true)
+            assertThat(new MaildirImporter(
+                                    fixture.runtime,
+                                    ImapFixture.USER,
+                                    TestImportOptions.createOptions(UidValidity.KEEP, false),
+                                    () -> true)
                             .importMailbox(createMaildir())
                             .warnings())
                     .filteredOn(warning -> warning.contains("UIDVALIDITY"))
@@ -256,7 +266,7 @@ class MaildirTransferTest {
                 Map.of("stageflow-export", "user", "dovecot-uidlist", "3 V4000000000 N2\n1 :a\n", "new/a", "\na"));
         try (ImapFixture fixture = new ImapFixture(directory.resolve("a"))) {
             for (UidValidity option : List.of(UidValidity.KEEP, UidValidity.AUTO, UidValidity.NEW, UidValidity.NEW)) {
-                importAll(fixture, maildir, new ImportOptions(option, false));
+                importAll(fixture, maildir, TestImportOptions.createOptions(option, false));
                 assertThat(readUidValidity(fixture.selectInbox(), "INBOX"))
                         .isEqualTo(option == UidValidity.NEW ? 4_000_000_001L : 4_000_000_000L);
             }
@@ -317,7 +327,7 @@ class MaildirTransferTest {
             assertThat(fixture.selectInbox().runCommand("STATUS Z (MESSAGES)")).contains("MESSAGES 1");
             writeFiles(Map.of("cur/b", "\nb"));
             assertThatThrownBy(() -> importAll(fixture, maildir)).hasMessageContaining("uid=3 is missing");
-            importAll(fixture, maildir, new ImportOptions(UidValidity.AUTO, true));
+            importAll(fixture, maildir, TestImportOptions.createOptions(UidValidity.AUTO, true));
             assertThat(fixture.selectInbox().runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH 1 2 4\n");
             assertThat(readUidValidity(fixture.selectInbox(), "INBOX")).isEqualTo(7);
         }
@@ -399,7 +409,8 @@ class MaildirTransferTest {
     }
 
     private static long importAll(ImapFixture fixture, Path maildir) throws Exception {
-        return importAll(fixture, maildir, ImportOptions.DEFAULT).messageCount();
+        return importAll(fixture, maildir, TestImportOptions.selectOptions(maildir))
+                .messageCount();
     }
 
     private static TransferProgress importAll(ImapFixture fixture, Path maildir, ImportOptions options)

@@ -425,7 +425,7 @@ class RepeatedTransferTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void importFollowsARenameThatChangesTheUidValidity(boolean keepsUidValidity) throws Exception {
-        ImportOptions options = new ImportOptions(
+        ImportOptions options = TestImportOptions.createOptions(
                 keepsUidValidity ? ImportOptions.UidValidity.KEEP : ImportOptions.UidValidity.AUTO, false);
         for (String command : List.of("CREATE Work", "APPEND Work {1+}\na", "CREATE Projects", "DELETE Projects")) {
             runCommand(command);
@@ -618,7 +618,11 @@ class RepeatedTransferTest {
                 .contains("dates");
 
         try (ImapFixture other = new ImapFixture(directory.resolve("other"))) {
-            new MaildirImporter(other.runtime, ImapFixture.USER, ImportOptions.DEFAULT, () -> true)
+            new MaildirImporter(
+                            other.runtime,
+                            ImapFixture.USER,
+                            TestImportOptions.selectOptions(directory.resolve("export")),
+                            () -> true)
                     .importMailbox(directory.resolve("export"));
             assertThat(other.selectInbox().runCommand("FETCH 1 INTERNALDATE")).contains(day);
         }
@@ -682,7 +686,11 @@ class RepeatedTransferTest {
     }
 
     private TransferProgress importExport(ImapFixture target) throws Exception {
-        return new MaildirImporter(target.runtime, ImapFixture.USER, ImportOptions.DEFAULT, () -> true)
+        return new MaildirImporter(
+                        target.runtime,
+                        ImapFixture.USER,
+                        TestImportOptions.selectOptions(directory.resolve("export")),
+                        () -> true)
                 .importMailbox(directory.resolve("export"));
     }
 
@@ -701,7 +709,7 @@ class RepeatedTransferTest {
             TransferProgress progress = new MaildirImporter(
                             fixture.createInterceptedRuntime(),
                             ImapFixture.USER,
-                            ImportOptions.DEFAULT,
+                            TestImportOptions.selectOptions(maildir),
                             () -> commandCount.get() < 5,
                             run)
                     .importMailbox(maildir);
@@ -715,7 +723,8 @@ class RepeatedTransferTest {
     }
 
     private TransferProgress importMaildir() throws Exception {
-        return new MaildirImporter(fixture.runtime, ImapFixture.USER, ImportOptions.DEFAULT, () -> true)
+        return new MaildirImporter(
+                        fixture.runtime, ImapFixture.USER, TestImportOptions.selectOptions(maildir), () -> true)
                 .importMailbox(maildir);
     }
 

@@ -2,14 +2,18 @@ package io.stageflow.mail.imap;
 
 import static io.stageflow.mail.imap.UidValidityTest.readUidValidity;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.mailbox.client.MessageUploads;
+import io.stageflow.mail.maildir.ImportOptions.UidValidity;
+import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -292,13 +296,17 @@ class UidsAfterLossTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "WZ2", message = "UIDs of another message")
-    void repeatedImportOfALostFolderReusesNoUid() throws IOException {
+    void repeatedImportOfALostFolderReusesNoUid(@TempDir Path maildir) throws Exception {
+        Files.createDirectories(maildir.resolve("cur"));
+        Files.createDirectories(maildir.resolve(".Work/cur"));
+        Files.writeString(maildir.resolve(".Work/dovecot-uidlist"), "3 V1700000001 N1\n");
         newState.runtime.getKeyedClient().recordLoss(Instant.now().getEpochSecond());
         lostState.deliverMessage("\nlost");
         newState.deliverMessage("\nnew");
-        createFolder(lostState, 3, 1_700_000_001);
-        createFolder(newState, 3, 1_700_000_001);
+        importMaildir(lostState, maildir, UidValidity.KEEP);
+        assertThatThrownBy(() -> importMaildir(newState, maildir, UidValidity.AUTO))
+                .hasMessageContaining("Pass --uid-validity new");
+        importMaildir(newState, maildir, UidValidity.NEW);
         lostState.selectInbox().runCommand("COPY 1 Work");
         newState.selectInbox().runCommand("COPY 1 Work");
         String command = "STATUS Work (UIDVALIDITY UIDNEXT MESSAGES)";
@@ -307,6 +315,12 @@ class UidsAfterLossTest {
                 .contains("MESSAGES 1")
                 .as("UIDs of another message")
                 .isNotEqualTo(lostState.selectInbox().runCommand(command));
+    }
+
+    private static void importMaildir(ImapFixture fixture, Path maildir, UidValidity choice) throws Exception {
+        new MaildirImporter(
+                        fixture.runtime, ImapFixture.USER, TestImportOptions.createOptions(choice, false), () -> true)
+                .importMailbox(maildir);
     }
 
     /** An INBOX that no client has selected has no stored state. */

@@ -29,6 +29,13 @@ final class MailboxCommand {
         }
     }
 
+    static final class UnknownFilesConverter implements ITypeConverter<ImportOptions.UnknownFiles> {
+        @Override
+        public ImportOptions.UnknownFiles convert(String text) throws Exception {
+            return Settings.createEnumParser(ImportOptions.UnknownFiles.class).parseValue(text);
+        }
+    }
+
     private static final String KEY_DESCRIPTION =
             "The name is one from `mailbox list`, even if a user with another mailbox has that address.";
 
@@ -127,15 +134,25 @@ final class MailboxCommand {
                             defaultValue = "auto",
                             converter = UidValidityConverter.class,
                             description =
-                                    "keep: clients keep their caches; right only if the Maildir has every message that they have seen. new: they download everything again. auto, the default: new for an export of Stageflow, otherwise keep.")
+                                    "keep: clients keep their caches; right only if the Maildir has every message that they have seen. new: they download everything again. auto, the default: new for an export of Stageflow, otherwise the earlier run's choice. A folder's first import needs keep or new.")
                     ImportOptions.UidValidity uidValidity,
             @Option(
                             names = "--assume-expunged",
                             description =
                                     "Treat a listed UID without a file as expunged, even if Dovecot's index does not say so.")
-                    boolean assumesExpunges)
+                    boolean assumesExpunges,
+            @Option(
+                            names = "--unknown-files",
+                            paramLabel = "refuse|import|skip",
+                            defaultValue = "refuse",
+                            converter = UnknownFilesConverter.class,
+                            description =
+                                    "If the Maildir went backwards since an earlier import, as after its restore. refuse, the default: list the files, and change nothing. import: add them. skip: never add them, and keep the messages that the Maildir lacks.")
+                    ImportOptions.UnknownFiles unknownFiles)
             throws IOException, InterruptedException {
-        transfer.transferMailboxes("import", Map.of("uid_validity", uidValidity, "assume_expunged", assumesExpunges));
+        transfer.transferMailboxes(
+                "import",
+                Map.of("uid_validity", uidValidity, "assume_expunged", assumesExpunges, "unknown_files", unknownFiles));
     }
 
     @Command(name = "export", description = "Export mailboxes as Dovecot Maildirs. Run it again to resume.")

@@ -60,6 +60,12 @@ final class RestoreCommand implements Callable<Integer> {
     private boolean renewsUidValidity;
 
     @Option(
+            names = "--keep-uid-validity",
+            description =
+                    "Let clients keep their caches. A folder that was recreated after the backup then gets its lower, former UIDVALIDITY.")
+    private boolean keepsUidValidity;
+
+    @Option(
             names = "--same-users",
             paramLabel = "FILE",
             description =
@@ -74,15 +80,20 @@ final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (selection != null && (renewsUidValidity || sameUsersFile != null || !shard.equals(KeyShard.ALL))) {
-            throw new UserError("--new-uid-validity, --same-users and --shard do not apply to --mailbox");
+        if (selection != null
+                && (renewsUidValidity || keepsUidValidity || sameUsersFile != null || !shard.equals(KeyShard.ALL))) {
+            throw new UserError(
+                    "--keep-uid-validity, --new-uid-validity, --same-users and --shard do not apply to --mailbox");
+        }
+        if (selection == null && keepsUidValidity == renewsUidValidity) {
+            throw new UserError(
+                    "a snapshot cannot tell which folders were recreated after it. Pass either --keep-uid-validity, which keeps the clients' caches but lowers the UIDVALIDITY of such a folder, or --new-uid-validity, which makes clients download all folders again.");
         }
         TransferJobs jobs = options.createJobs();
         SnapshotSet backup = SnapshotSet.openSnapshots(options.directory);
         try (AdminClient adminClient = admin.createClient()) {
             StoredMailClient client = RetryingChannel.createClient(adminClient);
-            SnapshotRestore restore =
-                    new SnapshotRestore(client, jobs, backup, selection == null && !renewsUidValidity);
+            SnapshotRestore restore = new SnapshotRestore(client, jobs, backup, keepsUidValidity);
             if (selection == null) {
                 restore.restoreCluster(shard, readConfirmedAddresses());
             } else {

@@ -101,7 +101,7 @@ class AccountLifecycleTest {
                     .doesNotContain("of the first bob");
             rebuilt.runCommand("mailbox delete bob@example.test --yes").assertResult(0, "Erased 1");
 
-            rebuilt.runCommand("restore " + backup).assertResult(0, "0 errors");
+            rebuilt.runCommand("restore --keep-uid-validity " + backup).assertResult(0, "0 errors");
             for (String name : LEAVING_USERS) {
                 assertThat(rebuilt.runImap(name, "EXAMINE INBOX")).as(name).contains("* 0 EXISTS");
             }

@@ -93,7 +93,7 @@ class BackupTest {
         CommandResult.runCommand("verify-backup", backup).assertResult(1, "lacks shards=[2/2]");
         cluster.runCommand("backup --shard 2/2 " + backup).assertResult(0, "0 errors");
         deliverMessage(cluster, "ann", "after the backup");
-        cluster.runCommand("restore " + backup).assertResult(1, "needs a cluster without mail");
+        cluster.runCommand("restore --keep-uid-validity " + backup).assertResult(1, "needs a cluster without mail");
 
         writeUsers(
                 newDirectory,
@@ -102,16 +102,19 @@ class BackupTest {
                 "alias jo@example.test ida@example.test");
         try (ProductionCluster restored = startCluster(newDirectory)) {
             Path sameUsers = Files.writeString(newDirectory.resolve("same.txt"), "\uFEFFBob@example.test\r\n\r\n");
-            restored.runCommand("restore " + backup.resolve("shard-1-of-2")).assertResult(1, "lacks shards=[2/2]");
-            restored.runCommand("restore --shard 2/2 " + backup).assertResult(1, "Start --shard 1/2 first");
-            restored.runCommand("restore --same-users " + sameUsers + " " + backup)
+            restored.runCommand("restore --keep-uid-validity " + backup.resolve("shard-1-of-2"))
+                    .assertResult(1, "lacks shards=[2/2]");
+            restored.runCommand("restore --keep-uid-validity --shard 2/2 " + backup)
+                    .assertResult(1, "Start --shard 1/2 first");
+            restored.runCommand("restore --keep-uid-validity --same-users " + sameUsers + " " + backup)
                     .assertResult(
                             0,
                             "0 errors",
                             "no user gone@example.test",
                             "directory attach fay@example.test fay@example.test");
-            restored.runCommand("restore " + backup).assertResult(0, "; 0 messages transferred");
-            restored.runCommand("restore --shard 2/2 " + backup).assertResult(0, "; 0 messages transferred");
+            restored.runCommand("restore --keep-uid-validity " + backup).assertResult(0, "; 0 messages transferred");
+            restored.runCommand("restore --keep-uid-validity --shard 2/2 " + backup)
+                    .assertResult(0, "; 0 messages transferred");
 
             assertThat(restored.runImap("ann", reads)).isEqualTo(expected);
             assertAll(

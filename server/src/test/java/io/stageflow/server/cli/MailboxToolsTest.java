@@ -99,7 +99,9 @@ class MailboxToolsTest {
         List<String> expected = runDovecotImap(root.resolve("source"), reads);
         assertThat(expected).contains("* SEARCH 290");
 
-        cluster.runCommand("mailbox import user2@example.test source").assertResult(0, "124 messages imported");
+        cluster.runCommand("mailbox import user2@example.test source").assertResult(1, "Pass --uid-validity keep");
+        cluster.runCommand("mailbox import --uid-validity keep user2@example.test source")
+                .assertResult(0, "124 messages imported");
         cluster.runCommand("mailbox import user2@example.test source --json").assertResult(0, "\"message_count\" : 0");
         assertThat(cluster.runImap("user2", reads)).containsExactlyElementsOf(expected);
 

@@ -90,7 +90,7 @@ class ReleaseUpgradeTest {
             assertThat(verification.exitCode()).as(verification.output()).isZero();
             cluster.createEmptyCluster();
 
-            CommandResult restore = cluster.runCommand("restore", directory.resolve("backup"));
+            CommandResult restore = cluster.runCommand("restore", "--keep-uid-validity", directory.resolve("backup"));
 
             assertThat(restore.exitCode()).as(restore.output()).isZero();
             for (var mailbox : cluster.expected.mailboxes().entrySet()) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.server.config.PrivateFiles;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,15 +33,22 @@ class RepeatedRestoreTest {
     static void restoreCluster() throws Exception {
         Path oldDirectory = directory.resolve("old");
         try (ProductionCluster original = startCluster(oldDirectory)) {
-            writeFolder(oldDirectory, "", 1);
-            writeFolder(oldDirectory, ".Deleted", 1);
-            original.runCommand("mailbox import ann@example.test ann").assertResult(0, "2 messages");
+            writeFolder(oldDirectory, "ann", "", 1);
+            writeFolder(oldDirectory, "ann", ".Deleted", 1);
+            original.runCommand("mailbox import --uid-validity keep ann@example.test ann")
+                    .assertResult(0, "2 messages");
             original.runImap("ann", "DELETE Deleted", "APPEND INBOX {8+}\r\nappended");
+            writeFolder(oldDirectory, "ida", "", 1);
+            writeFolder(oldDirectory, "ida", ".Trash", 1);
+            original.runCommand("mailbox import --uid-validity keep ida@example.test ida")
+                    .assertResult(0, "2 messages");
+            original.runImap("ida", "APPEND Trash {1+}\r\ni", "DELETE Trash");
             original.runImap("bob", "APPEND INBOX {1+}\r\nb");
             original.runImap("cy", "CREATE " + LONG_NAME, "APPEND " + LONG_NAME + " {1+}\r\nc");
             original.runImap("dee", "APPEND INBOX {1+}\r\nd", "CREATE Work", "APPEND Work {1+}\r\nw");
             writeSingleUidMaildir(oldDirectory, /* hasMessage= */ false);
-            original.runCommand("mailbox import gus@example.test gus").assertResult(0, "0 messages");
+            original.runCommand("mailbox import --uid-validity keep gus@example.test gus")
+                    .assertResult(0, "0 messages");
             original.runImap("cy", "UNSUBSCRIBE Junk");
             original.runImap("hal", "UNSUBSCRIBE Junk");
             original.runImap("fay", "CREATE Trash");
@@ -50,10 +56,10 @@ class RepeatedRestoreTest {
                     .output()
                     .replaceFirst("(?s):.*", ""));
             original.runImap("fay", "DELETE Trash", "CREATE Trash");
-            recreatedUidValidity = readTrashUidValidity(original);
+            recreatedUidValidity = readTrashUidValidity(original, "fay");
         }
         cluster = startCluster(directory.resolve("new"));
-        cluster.runCommand("restore " + snapshot).assertResult(0, "0 errors");
+        cluster.runCommand("restore --keep-uid-validity " + snapshot).assertResult(0, "0 errors");
     }
 
     @AfterAll
@@ -63,27 +69,42 @@ class RepeatedRestoreTest {
 
     @Test
     void importContinuesWhereTheSnapshotWas() throws Exception {
-        writeFolder(directory.resolve("new"), "", 3);
-        writeFolder(directory.resolve("new"), ".Deleted", 1);
+        writeFolder(directory.resolve("new"), "ann", "", 3);
+        writeFolder(directory.resolve("new"), "ann", ".Deleted", 1);
 
-        cluster.runCommand("mailbox import ann@example.test ann").assertResult(0, "2 messages imported");
+        cluster.runCommand("mailbox import ann@example.test ann").assertResult(1, "folder=Deleted has 1 unknown files");
+        cluster.runCommand("mailbox import --unknown-files skip ann@example.test ann")
+                .assertResult(0, "2 messages imported");
 
         assertThat(cluster.runImap("ann", "EXAMINE INBOX", "SEARCH LARGER 7")).contains("* 4 EXISTS", "* SEARCH 2");
         assertThat(cluster.runImap("ann", "LIST \"\" Deleted")).isEmpty();
     }
 
     @Test
+    void importReusesNoUidOfAFolderThatWasDeletedBeforeTheSnapshot() throws Exception {
+        writeFolder(directory.resolve("new"), "ida", "", 1);
+        writeFolder(directory.resolve("new"), "ida", ".Trash", 2);
+
+        cluster.runCommand("mailbox import --uid-validity keep --unknown-files skip ida@example.test ida")
+                .assertResult(0, "1 messages imported");
+
+        assertThat(readTrashUidValidity(cluster, "ida")).isGreaterThan(7);
+    }
+
+    @Test
     void importAddsAMessageWhoseUidWasAbsentAtTheSnapshot() throws Exception {
         writeSingleUidMaildir(directory.resolve("new"), /* hasMessage= */ true);
 
-        cluster.runCommand("mailbox import gus@example.test gus").assertResult(0, "1 messages imported");
+        cluster.runCommand("mailbox import gus@example.test gus").assertResult(1, "1 unknown files");
+        cluster.runCommand("mailbox import --unknown-files import gus@example.test gus")
+                .assertResult(0, "1 messages imported");
 
         assertThat(cluster.runImap("gus", "EXAMINE INBOX")).contains("* 1 EXISTS");
     }
 
     @Test
     void importAndExportRefuseAnAddressThatOnlyTheCatchAllMatches() throws Exception {
-        writeFolder(directory.resolve("new"), "", 3);
+        writeFolder(directory.resolve("new"), "ann", "", 3);
         cluster.runCommand("mailbox import nobody@example.test ann").assertResult(1, "no user nobody@example.test");
         cluster.runCommand("mailbox export nobody@example.test out").assertResult(1, "no user nobody@example.test");
     }
@@ -112,7 +133,7 @@ class RepeatedRestoreTest {
     void clusterRestoreKeepsLaterSubscriptions() throws Exception {
         cluster.runImap("bob", "CREATE Later", "SUBSCRIBE Later");
 
-        cluster.runCommand("restore " + snapshot).assertResult(0, "; 0 messages transferred");
+        cluster.runCommand("restore --keep-uid-validity " + snapshot).assertResult(0, "; 0 messages transferred");
 
         assertThat(cluster.runImap("bob", "LSUB \"\" Later")).isNotEmpty();
     }
@@ -122,18 +143,17 @@ class RepeatedRestoreTest {
         assertThat(cluster.runImap("cy", "LSUB \"\" Junk")).isEmpty();
         cluster.runImap("cy", "SUBSCRIBE Junk");
 
-        cluster.runCommand("restore " + snapshot).assertResult(0, "; 0 messages transferred");
+        cluster.runCommand("restore --keep-uid-validity " + snapshot).assertResult(0, "; 0 messages transferred");
 
         assertThat(cluster.runImap("cy", "LSUB \"\" Junk")).isNotEmpty();
     }
 
     @Test
-    @ExpectedFailure(issue = "OC3", message = "later subscription of a mailbox without used folders")
     void clusterRestoreKeepsALaterSubscriptionOfAnUnusedMailbox() throws Exception {
         assertThat(cluster.runImap("hal", "LSUB \"\" Junk")).isEmpty();
         cluster.runImap("hal", "SUBSCRIBE Junk");
 
-        cluster.runCommand("restore " + snapshot).assertResult(0, "; 0 messages transferred");
+        cluster.runCommand("restore --keep-uid-validity " + snapshot).assertResult(0, "; 0 messages transferred");
 
         assertThat(cluster.runImap("hal", "LSUB \"\" Junk"))
                 .as("later subscription of a mailbox without used folders")
@@ -141,20 +161,25 @@ class RepeatedRestoreTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "OC2", message = "UIDVALIDITY of the restored Trash")
-    void clusterRestoreLowersNoUidValidity() throws Exception {
-        assertThat(readTrashUidValidity(cluster))
-                .as("UIDVALIDITY of the restored Trash")
-                .isGreaterThanOrEqualTo(recreatedUidValidity);
+    void clusterRestoreLowersNoUidValidityWithoutConsent() throws Exception {
+        try (ProductionCluster renewed = startCluster(directory.resolve("renewed"))) {
+            renewed.runCommand("restore " + snapshot).assertResult(1, "Pass either --keep-uid-validity");
+            renewed.runCommand("restore --new-uid-validity " + snapshot).assertResult(0, "0 errors");
+
+            assertThat(readTrashUidValidity(renewed, "fay"))
+                    .as("UIDVALIDITY of the restored Trash")
+                    .isGreaterThanOrEqualTo(recreatedUidValidity);
+        }
     }
 
     @Test
     void clusterRestoreFindsARenamedFolderAndRefillsAnErasedMailbox() throws Exception {
         cluster.runImap("dee", "RENAME Work Projects");
-        cluster.runCommand("restore " + snapshot).assertResult(0, "; 0 messages transferred", "is in folder=Projects");
+        cluster.runCommand("restore --keep-uid-validity " + snapshot)
+                .assertResult(0, "; 0 messages transferred", "is in folder=Projects");
 
         cluster.runCommand("mailbox delete dee@example.test --yes").assertResult(0, "dee@example.test");
-        cluster.runCommand("restore " + snapshot).assertResult(0, "; 2 messages transferred");
+        cluster.runCommand("restore --keep-uid-validity " + snapshot).assertResult(0, "; 2 messages transferred");
         assertThat(cluster.runImap("dee", "EXAMINE INBOX")).contains("* 1 EXISTS");
     }
 
@@ -191,8 +216,8 @@ class RepeatedRestoreTest {
         CommandResult.runCommand("verify-backup", backup).assertResult(0, "29990101T000001Z");
     }
 
-    private static long readTrashUidValidity(ProductionCluster target) throws Exception {
-        return Long.parseLong(String.join("", target.runImap("fay", "STATUS Trash (UIDVALIDITY)"))
+    private static long readTrashUidValidity(ProductionCluster target, String user) throws Exception {
+        return Long.parseLong(String.join("", target.runImap(user, "STATUS Trash (UIDVALIDITY)"))
                 .replaceFirst("(?s).*UIDVALIDITY (\\d+).*", "$1"));
     }
 
@@ -207,7 +232,7 @@ class RepeatedRestoreTest {
     private static ProductionCluster startCluster(Path clusterDirectory) throws Exception {
         PrivateFiles.writeString(
                 Files.createDirectories(clusterDirectory).resolve("users.txt"),
-                Stream.of("ann", "bob", "cy", "dee", "eve", "fay", "gus", "hal", "rest")
+                Stream.of("ann", "bob", "cy", "dee", "eve", "fay", "gus", "hal", "ida", "rest")
                         .map(user -> "user %s@example.test %s\n".formatted(user, Crypt.crypt("secret", "$6$" + user)))
                         .collect(Collectors.joining("", "", "alias @example.test rest@example.test\n")));
         ProductionCluster started = new ProductionCluster(clusterDirectory, """
@@ -228,8 +253,9 @@ class RepeatedRestoreTest {
         Files.writeString(messages.resolveSibling("dovecot-uidlist"), "3 V7 N2\n" + (hasMessage ? "1 :m1\n" : ""));
     }
 
-    private static void writeFolder(Path clusterDirectory, String name, int messageCount) throws IOException {
-        Path messages = Files.createDirectories(clusterDirectory.resolve("data-0/migration/ann", name, "cur"));
+    private static void writeFolder(Path clusterDirectory, String user, String name, int messageCount)
+            throws IOException {
+        Path messages = Files.createDirectories(clusterDirectory.resolve("data-0/migration", user, name, "cur"));
         StringBuilder uidList = new StringBuilder("3 V7 N" + (messageCount + 1) + "\n");
         for (int uid = 1; uid <= messageCount; uid++) {
             Files.writeString(messages.resolve("m" + uid), "\nm" + uid);

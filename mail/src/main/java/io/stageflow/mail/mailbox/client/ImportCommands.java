@@ -5,7 +5,6 @@ import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.ImportProgress;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.StateQuery;
-import java.util.List;
 
 /** Builds the commands and queries about the progress of imports. */
 public final class ImportCommands {
@@ -20,14 +19,6 @@ public final class ImportCommands {
                 .setReplaceProgress(MailboxCommand.ProgressReplacement.newBuilder()
                         .setExpected(ImportProgresses.getProgress(expected))
                         .setProgress(progress));
-    }
-
-    /** Also sets the folder's absent source UIDs, as far as one command can hold {@code absentUidDeltas}. */
-    public static MailboxCommand.Builder createReplacement(
-            int folderId, FolderState expected, ImportProgress progress, List<Long> absentUidDeltas) {
-        MailboxCommand.Builder command = createReplacement(folderId, expected, progress);
-        command.getReplaceProgressBuilder().addAllAbsentSourceUids(ImportProgresses.truncateDeltas(absentUidDeltas));
-        return command;
     }
 
     /** Returns the query for the catalog and the progress of deleted folders. */

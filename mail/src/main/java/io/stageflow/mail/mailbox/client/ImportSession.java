@@ -5,7 +5,6 @@ import io.stageflow.core.graph.Source;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.proto.Envelope;
-import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
@@ -54,20 +53,19 @@ public final class ImportSession {
     }
 
     /**
-     * Continues the import {@code command} with {@code message}, or returns false once {@code mayContinue} does.
-     * Commits run concurrently, so that they share an fsync.
+     * Continues the import {@code command} with {@code append}, or returns false once {@code mayContinue} does. Commits
+     * run concurrently, so that they share an fsync.
      */
-    public boolean commitMessage(
-            MailboxCommand.Builder command, StoredMessage message, FlagSet flags, ContentWriter writer)
+    public boolean commitMessage(MailboxCommand.Builder command, MailboxCommand.Append append, ContentWriter writer)
             throws IOException, InterruptedException {
+        StoredMessage message = append.getMessage();
         while (mayContinue.getAsBoolean()) {
             if (session.admitRequest(message.getSizeBytes(), MAX_LOAD)
                     instanceof Admission.Admitted<Envelope>(Upload<Envelope> upload)) {
                 MailboxCommand.Import.Builder action = command.getImportMessagesBuilder();
                 try {
-                    action.addMessagesBuilder()
-                            .setFlags(flags)
-                            .setMessage(message.toBuilder().setSizeBytes(writer.writeContent(upload)));
+                    action.addMessages(append.toBuilder()
+                            .setMessage(message.toBuilder().setSizeBytes(writer.writeContent(upload))));
                 } catch (IOException | RuntimeException failure) {
                     upload.abort();
                     throw failure;

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Commands and linearizable queries on one mailbox. The methods block, except {@link #awaitChange} and
@@ -65,8 +66,22 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
         command.setUidValidity(uidValidity)
                 .setRequiredName(requiredName)
                 .setEpochSeconds(Instant.now().getEpochSecond());
-        return decodeReply(TimeSlice.awaitResult(
-                keyedClient.executeCommand(mailbox, command.build().toByteArray())));
+        return sendRequest(
+                () -> keyedClient.executeCommand(mailbox, command.build().toByteArray()));
+    }
+
+    /** First finishes a recorded COPY or MOVE that involves the request's folder. */
+    private MailboxReply sendRequest(Supplier<CompletableFuture<byte[]>> request) {
+        while (true) {
+            try {
+                return decodeReply(TimeSlice.awaitResult(request.get()));
+            } catch (MailboxException rejection) {
+                if (rejection.getStatus() != MailboxReply.Status.TRANSFER_UNFINISHED) {
+                    throw rejection;
+                }
+                new TransferCommands(this).finishCurrentTransfer();
+            }
+        }
     }
 
     /**
@@ -149,8 +164,20 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
     }
 
     MailboxReply sendQuery(StateQuery.Builder query) {
-        return decodeReply(TimeSlice.awaitResult(keyedClient.runQuery(
-                mailbox, query.setRequiredName(requiredName).build().toByteArray())));
+        return sendRequest(() -> keyedClient.runQuery(
+                mailbox, query.setRequiredName(requiredName).build().toByteArray()));
+    }
+
+    /** Returns nothing if the partition's stage version lacks the query. */
+    Optional<MailboxReply> sendQueryIfSupported(StateQuery.Builder query) {
+        try {
+            return Optional.of(sendQuery(query));
+        } catch (MailboxException rejection) {
+            if (rejection.getStatus() != MailboxReply.Status.UNSUPPORTED) {
+                throw rejection;
+            }
+            return Optional.empty();
+        }
     }
 
     public Optional<FolderEntry> findFolder(String name) {
@@ -288,15 +315,6 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
     public SequenceSet readUids(int folderId) {
         return FolderUids.collectExistingUids(
                 runQuery(StateQuery.newBuilder().setFolderId(folderId).setSnapshot(true)));
-    }
-
-    /** Returns the source UIDs that an import found without a message. There are none before stage version 3. */
-    public SequenceSet readAbsentSourceUids(int folderId) {
-        return SequenceSet.fromDeltas(sendQuery(StateQuery.newBuilder()
-                        .setFolderId(folderId)
-                        .setState(true)
-                        .setIncludesAbsentSourceUids(true))
-                .getAbsentSourceUidsList());
     }
 
     /** Extends {@code blocks} to the output sequences of at least the messages up to {@code lastUid}. */

@@ -4,6 +4,7 @@ import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.mailbox.MailboxVersions;
 import io.stageflow.mail.proto.FolderChange;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The source UIDs up to an import's progress that had no message in the source, or whose message the import has
- * expunged. A restore of the source can bring them back. A client's expunge or move adds none.
+ * expunged. A restore of the source can bring them back. A client's expunge or move adds none. Only version 3 of the
+ * stage adds any, and only its release reads them.
  */
 final class AbsentSourceUids {
     /** A range is stored in the block of its start. */
@@ -29,7 +31,7 @@ final class AbsentSourceUids {
     }
 
     static void addUids(KeyedState state, int folderId, SequenceSet uids) {
-        if (!ImportRecords.isInEffect(state)) {
+        if (!ImportRecords.isInEffect(state) || MailboxVersions.hasVersion4(state)) {
             return;
         }
         Map<Long, SequenceSet> blocks = new TreeMap<>();

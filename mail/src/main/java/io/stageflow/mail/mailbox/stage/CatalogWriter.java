@@ -37,6 +37,9 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
             case SUBSCRIBE -> setSubscription(command.getSubscribe(), true);
             case UNSUBSCRIBE -> setSubscription(command.getUnsubscribe(), false);
             case SET_DELETED_IMPORT -> ImportRecords.setDeletedImport(state, command.getSetDeletedImport());
+            case SET_IMPORTED_FILES -> ImportedFileTable.setFiles(state, command.getSetImportedFiles());
+            case CLEAR_IMPORTED_FILES -> reply.setIsIncomplete(ImportedFileTable.deletePage(state));
+            case CONTINUE_TRANSFER -> new RecordedTransfers(state, epochSeconds).continueTransfer(reply);
             default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
         }
     }
@@ -66,6 +69,7 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
         FolderCatalog catalog = CatalogStore.readExcerpt(state, NameRange.ofName(name));
         FolderEntry folder = Folders.requireDeletable(catalog, name);
         FolderWriter writer = openFolder(folder.getFolderId());
+        RecordedTransfers.requireNoTransfer(writer.folder);
         if (command.getDeletedFolderId() != 0 && CommandConditions.isInEffect(state)) {
             if (command.getDeletedFolderId() != folder.getFolderId()) {
                 throw new MailboxException(NO_SUCH_FOLDER);

@@ -3,6 +3,7 @@ package io.stageflow.mail.mailbox.stage;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.MailboxVersions;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.MailboxReply;
 
@@ -15,6 +16,12 @@ final class CommandConditions {
     /** Earlier versions ignore the fields of a request that state its conditions. */
     static boolean isInEffect(KeyedView state) {
         return state.getStageVersion() >= FIRST_STAGE_VERSION;
+    }
+
+    static void requireVersion4(KeyedView state) {
+        if (!MailboxVersions.hasVersion4(state)) {
+            throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
+        }
     }
 
     /** Rejects the call if the folder exists under another name. An empty {@code name} states no condition. */

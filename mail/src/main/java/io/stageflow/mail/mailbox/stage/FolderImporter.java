@@ -4,11 +4,13 @@ import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.MailboxVersions;
 import io.stageflow.mail.mailbox.StoredMessages;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
+import java.util.List;
 
 /** Applies a batch of an import or a restore to one folder. The caller saves the writer. */
 final class FolderImporter {
@@ -83,10 +85,16 @@ final class FolderImporter {
         skippedUids.addRange(folder.getLastSourceUid() + 1, batch.getPreviousSourceUid() + 1);
         for (MailboxCommand.Append append : batch.getMessagesList()) {
             long sourceUid = append.getMessage().getUid();
+            boolean hasFileId = append.getFileId() != 0 && MailboxVersions.hasVersion4(state);
+            boolean isNewFile = hasFileId
+                    && (sourceUid > folder.getLastSourceUid()
+                            || batch.getHasReappearedUids()
+                            || skippedUids.contains(sourceUid))
+                    && ImportedFileTable.setFile(state, batch.getOriginId(), sourceUid, append.getFileId());
             // A replay lacks the command that expunged the earlier message of a reappeared UID.
             boolean hasReappeared = hasImportRecords
                     && batch.getHasReappearedUids()
-                    && (AbsentSourceUids.removeUid(state, writer.folderId, sourceUid)
+                    && ((hasFileId ? isNewFile : AbsentSourceUids.removeUid(state, writer.folderId, sourceUid))
                             || startReplayCount != state.getReplayCount());
             if (sourceUid > folder.getLastSourceUid()) {
                 recordSourceGap(batch, sourceUid);
@@ -112,6 +120,15 @@ final class FolderImporter {
             recordSourceGap(batch, batch.getLastSourceUid() + 1);
             advanceSourceUid(batch.getLastSourceUid());
             writer.skipUids(batch.getLastSourceUid());
+        }
+    }
+
+    void detachMessages(List<StoredMessage> messages) {
+        CommandConditions.requireVersion4(state);
+        for (StoredMessage message : messages) {
+            state.put(
+                    writer.messageTable.findEntryKey(message.getUid()),
+                    message.toBuilder().clearUid().clearSourceUid().build().toByteArray());
         }
     }
 

@@ -76,6 +76,7 @@ class FolderReader {
     }
 
     final void describeFolder(MailboxReply.Builder reply) {
+        RecordedTransfers.requireNoTransfer(folder);
         reply.setState(folder.clone().clearDeliveries())
                 .setUidValidity(uidValidity.getValue())
                 .setReplayCount(reader.getReplayCount());

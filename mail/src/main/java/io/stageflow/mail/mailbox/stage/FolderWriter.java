@@ -74,6 +74,11 @@ final class FolderWriter extends FolderReader {
         return mask;
     }
 
+    /** Returns the mask of those {@code keywords} for which the folder has room. */
+    long defineFittingKeywords(List<String> keywords) {
+        return keywords.stream().mapToLong(this::defineKeyword).reduce(0, (left, right) -> left | right);
+    }
+
     /** Returns the bit of {@code keyword}, or 0 if all bits belong to other keywords that are in use. */
     private long defineKeyword(String keyword) {
         long mask = Keywords.findMask(folder, keyword);
@@ -164,9 +169,7 @@ final class FolderWriter extends FolderReader {
     StoredMessage emitMessage(MailboxCommand.Append append) {
         List<String> keywords = append.getFlags().getKeywordsList();
         // A message that must not be refused is stored without the keywords that have lost their bits.
-        long keywordMask = isVersion1
-                ? defineKeywords(keywords)
-                : keywords.stream().mapToLong(this::defineKeyword).reduce(0, (left, right) -> left | right);
+        long keywordMask = isVersion1 ? defineKeywords(keywords) : defineFittingKeywords(keywords);
         return append.getMessage().toBuilder()
                 .clearUid()
                 .setSourceUid(isVersion1 ? 0 : append.getMessage().getUid())

@@ -21,6 +21,10 @@ enum MailboxLayout {
     DELETED_IMPORT('I'),
     /** A FolderChange whose expunged UIDs are {@link AbsentSourceUids}, by block number. */
     ABSENT_SOURCE_UIDS('A'),
+    /** A file id (8 bytes) of {@link ImportedFileTable}, by origin id and source UID (8 bytes each). */
+    IMPORTED_FILE('J'),
+    /** Number 0 is the TransferState. Number 1 has its source UIDs, as those of a MailboxCommand.Transfer. */
+    TRANSFER('T'),
     /** A FolderState. INBOX and Junk have none until they are used. */
     FOLDER('F'),
     /** A StoredMessage that has no {@link #DELIVERY} entry, by UID. */

@@ -93,6 +93,9 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                     }
                 }
                 case FOLDER_NAME -> reply.setCatalog(CatalogStore.readFolder(state, query.getFolderName()));
+                case TRANSFER -> reply.setTransfer(RecordedTransfers.readTransfer(state));
+                case IMPORTED_FILES ->
+                    reply.setImportedFiles(ImportedFileTable.readPage(state, query.getImportedFiles()));
                 case USAGE -> reply.setState(MailboxUsage.sumFolders(state));
                 default -> readFolder(DeliveryState.createOverlay(state), query, reply);
             }
@@ -181,6 +184,9 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                 }
                 AbsentSourceUids.addUids(state, command.getFolderId(), sourceUids);
             }
+            case START_TRANSFER ->
+                new RecordedTransfers(state, command.getEpochSeconds()).startTransfer(writer, command, reply);
+            case DETACH_FROM_SOURCE -> new FolderImporter(state, writer).detachMessages(messages);
             case ABORT_COPY -> new MessageCopies(state).abortCopy(writer, command.getAbortCopy(), reply);
             case PREPARE_UID_BASE, COMMIT_UID_BASE -> writer.uidValidity.applyRenumbering(command);
             case UID_VALIDITY_FLOOR -> writer.uidValidity.applyFloor(command);

@@ -10,6 +10,7 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.IndexOutputs;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Copies, moves and expunges messages during one call of the stage, and counts the copies that share a body (I5). */
@@ -28,13 +29,10 @@ record MessageCopies(KeyedState state) {
         }
         boolean keepsSourceUids = command.getIsFromImport() && ImportRecords.isInEffect(state);
         List<StoredMessage> copies = messages.stream()
-                .map(message -> message.toBuilder()
-                        .clearUid()
-                        .clearAppendId()
-                        .clearChangeNumber()
-                        .setSourceUid(keepsSourceUids ? message.getSourceUid() : 0)
-                        .setKeywordMask(
+                .map(message -> createCopy(
+                                message,
                                 target.defineKeywords(Keywords.listKeywords(source.folder, message.getKeywordMask())))
+                        .setSourceUid(keepsSourceUids ? message.getSourceUid() : 0)
                         .build())
                 .toList();
         messages.forEach(message -> reply.addUids(message.getUid()));
@@ -47,6 +45,31 @@ record MessageCopies(KeyedState state) {
             target.saveFolder();
         }
         messages.forEach(isMove ? source::removeMessage : message -> changeCopyCount(message, 1));
+    }
+
+    /**
+     * Returns the new UIDs, and cannot fail. Like an appended message, a copy lacks a keyword for which the target has
+     * had no room since the check. The caller saves both folders.
+     */
+    List<Long> transferRecordedBatch(
+            FolderWriter source, FolderWriter target, List<StoredMessage> messages, boolean isMove) {
+        List<Long> newUids = new ArrayList<>();
+        for (StoredMessage message : messages) {
+            long keywordMask =
+                    target.defineFittingKeywords(Keywords.listKeywords(source.folder, message.getKeywordMask()));
+            newUids.add(target.addMessage(createCopy(message, keywordMask).build()));
+        }
+        messages.forEach(isMove ? source::removeMessage : message -> changeCopyCount(message, 1));
+        return newUids;
+    }
+
+    private static StoredMessage.Builder createCopy(StoredMessage message, long keywordMask) {
+        return message.toBuilder()
+                .clearUid()
+                .clearAppendId()
+                .clearChangeNumber()
+                .clearSourceUid()
+                .setKeywordMask(keywordMask);
     }
 
     private void checkCopyBatch(FolderWriter target, List<StoredMessage> messages, MailboxCommand command) {

@@ -16,5 +16,8 @@
  * adds the command that sets a floor for a UIDVALIDITY.
  *
  * <p>Version 4 starts where {@code MailboxVersions.hasVersion4} is true.
+ *
+ * <p>Version 4 records a large COPY or MOVE before its first batch ({@code RecordedTransfers}), and each imported file
+ * ({@code ImportedFileTable}) instead of the absent source UIDs.
  */
 package io.stageflow.mail.mailbox.stage;

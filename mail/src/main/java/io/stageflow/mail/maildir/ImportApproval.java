@@ -1,0 +1,62 @@
+package io.stageflow.mail.maildir;
+
+import io.stageflow.mail.mailbox.client.ImportedFileClient;
+import io.stageflow.mail.mailbox.client.MailboxClient;
+import io.stageflow.mail.maildir.ImportOptions.UnknownFiles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Refuses an import whose result depends on what only the operator knows, unless an option says that. */
+record ImportApproval(MailboxClient client, ImportOptions options, ImportRun run) {
+    private static final String CONFLICT_REMEDY = """
+            The Maildir was restored or is an older copy, or clients expunged these messages before this cluster's upgrade or restore. Use a current Maildir, or pass one of:
+              --unknown-files import: adds them, even if a client has expunged them or another folder keeps a copy
+              --unknown-files skip: never adds them, and keeps every message that the Maildir lacks now""";
+
+    /** Follows the comparison of all folders, and precedes every visible change of the mailbox. */
+    void approveRun(Consumer<String> onWarning) throws IOException {
+        List<String> conflicts = run.comparisons.values().stream()
+                .flatMap(comparison -> comparison.listConflicts().stream())
+                .toList();
+        List<String> causes = new ArrayList<>();
+        if (!run.undecidedNames.isEmpty()) {
+            causes.add(
+                    "%d folders, such as folder=%s, have no earlier import in this mailbox. Pass --uid-validity keep if the Maildir has every message that clients have seen there. Pass --uid-validity new if it is a backup, or if a cluster has served it before a rebuild, a restore or a double loss."
+                            .formatted(
+                                    run.undecidedNames.size(),
+                                    run.undecidedNames.iterator().next()));
+        }
+        if (!conflicts.isEmpty()) {
+            boolean isSupported = new ImportedFileClient(client, 0).isSupported();
+            if (!isSupported || options.unknownFiles() == UnknownFiles.REFUSE) {
+                causes.addAll(conflicts);
+                causes.add(isSupported ? CONFLICT_REMEDY : "Import again once all nodes are upgraded.");
+            }
+        }
+        if (!causes.isEmpty()) {
+            throw new IOException("The import is refused, and has changed no message.\n" + String.join("\n", causes));
+        }
+        if (!conflicts.isEmpty()) {
+            conflicts.forEach(onWarning);
+            resolveConflicts(onWarning);
+        }
+        run.isApproved = true;
+    }
+
+    /** The messages are detached first, because the next run after an interruption may find no conflict. */
+    private void resolveConflicts(Consumer<String> onWarning) {
+        boolean skipsFiles = options.unknownFiles() == UnknownFiles.SKIP;
+        run.comparisons.forEach((folder, comparison) -> {
+            long messageCount = comparison.detachMessages(/* includesUnlisted= */ skipsFiles);
+            if (messageCount > 0) {
+                onWarning.accept("folder=%s keeps %d messages that the Maildir lacks. No import will expunge them."
+                        .formatted(folder.name(), messageCount));
+            }
+        });
+        if (skipsFiles) {
+            run.comparisons.values().forEach(SourceComparison::skipUnknownFiles);
+        }
+    }
+}
