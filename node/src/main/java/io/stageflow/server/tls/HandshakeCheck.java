@@ -21,8 +21,8 @@ public final class HandshakeCheck {
         SslHandler serverHandler = server.newHandler(UnpooledByteBufAllocator.DEFAULT);
         EmbeddedChannel serverChannel = new EmbeddedChannel(serverHandler);
         EmbeddedChannel clientChannel = new EmbeddedChannel(clientHandler);
-        while (forwardOutput(clientChannel, serverChannel) | forwardOutput(serverChannel, clientChannel)) {
-            // Each pass is one round trip.
+        while (forwardOutput(clientChannel, serverChannel) || forwardOutput(serverChannel, clientChannel)) {
+            // Each pass moves one flight of the handshake.
         }
         serverChannel.unsafe().closeForcibly();
         clientChannel.unsafe().closeForcibly();
