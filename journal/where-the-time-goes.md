@@ -186,3 +186,6 @@ Questions, written before the run. One machine holds 30 nodes, where most record
 3. What do the overload and the postponed index spend their CPU on, once nearly every delivery is relayed and every read remote?
 
 Those shares stop growing at about 100 nodes, so 50 three-core machines answer this.
+
+A message costs twice as much there as on one machine, which suggests cold caches. So a further question for the same machines: do more inlining, `SCHED_BATCH`, longer cycles
+or rarer appends gain there, although they gained nothing locally? One of each machine's two nodes gets a variant, and the other is its control.
