@@ -27,6 +27,23 @@ public interface KeyedClient {
     }
 
     /**
+     * Runs either {@code query} or {@code command}, with one request. The partition's leader runs the command if
+     * {@link KeyedStage#needsCommand} says so. That is a hint, so the caller must accept both results. A repeated
+     * request can also apply the command after the query's result has arrived.
+     */
+    default CompletableFuture<byte[]> runQueryOrCommand(String key, byte[] query, byte[] command) {
+        return runQuery(key, query);
+    }
+
+    /**
+     * Whether a rolling upgrade of the cluster is unfinished, so that partitions keep their
+     * {@linkplain KeyedStage#getVersion version}. Afterwards, each switches within seconds if all its members run.
+     */
+    default boolean isUpgradePending() {
+        return false;
+    }
+
+    /**
      * Like {@link #runQuery}, but the result may lack recent writes. It is much cheaper on a node that has a replica.
      */
     default CompletableFuture<byte[]> runStaleQuery(String key, byte[] query) {

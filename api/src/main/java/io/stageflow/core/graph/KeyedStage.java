@@ -25,6 +25,14 @@ public interface KeyedStage<I> {
     }
 
     /**
+     * Whether {@link KeyedClient#runQueryOrCommand} should run the command instead of {@code query}. It runs on the
+     * event loop, and {@code state} may lack the latest operations.
+     */
+    default boolean needsCommand(KeyedView state, byte[] query) {
+        return false;
+    }
+
+    /**
      * Whether calls may overlap, which is safe unless the stage or its codec changes its own fields. A node with
      * several cores then runs its partitions in parallel, outside the event loop.
      */

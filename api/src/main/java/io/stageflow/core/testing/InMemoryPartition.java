@@ -131,6 +131,20 @@ public final class InMemoryPartition<T> implements KeyedClient {
         return callStage(key, state -> vertex.stage().runQuery(state, query));
     }
 
+    @Override
+    public CompletableFuture<byte[]> runQueryOrCommand(String key, byte[] query, byte[] command) {
+        synchronized (runtime) {
+            return vertex.stage().needsCommand(new State(key, _ -> {}), query)
+                    ? executeCommand(key, command)
+                    : runQuery(key, query);
+        }
+    }
+
+    @Override
+    public boolean isUpgradePending() {
+        return stageVersion < vertex.stage().getVersion();
+    }
+
     /** Completes at the next write to {@code key}; there is no periodic completion. */
     @Override
     public CompletableFuture<Void> awaitChange(String key, byte[] query, byte[] knownResult) {

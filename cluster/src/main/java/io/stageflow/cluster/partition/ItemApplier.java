@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the items that keep their key to its keyed stages, and adds the others to the outbox. As thread-safe as the
@@ -211,21 +212,34 @@ final class ItemApplier {
     }
 
     CommandResult runQuery(KeyValueReader partition, KeyedQuery query) {
+        StageInvoker invoker = new StageInvoker(partition);
+        KeyedView view = openView(partition, invoker, query);
+        return view == null
+                ? CommandResult.getDefaultInstance()
+                : getStage(query.getStageName()).runQuery(invoker, view, query.getQuery());
+    }
+
+    boolean needsCommand(KeyValueReader partition, KeyedQuery query) {
+        StageInvoker invoker = new StageInvoker(partition);
+        KeyedView view = openView(partition, invoker, query);
+        return view != null && getStage(query.getStageName()).needsCommand(invoker, view, query.getQuery());
+    }
+
+    /** Returns null if the partition has not switched to the stage of {@code query}. */
+    private @Nullable KeyedView openView(KeyValueReader partition, StageInvoker invoker, KeyedQuery query) {
         String stageName = query.getStageName();
         // A node opens no partition with a stage that it lacks, so a graph's only stage needs no lookup.
         GraphVersion layout = stages.size() == 1 ? versions.ownVersion : versions.readVersion(partition);
         StageVersion stage = StageVersions.findStage(layout, stageName);
         if (stage.getNumber() == 0) {
-            return CommandResult.getDefaultInstance();
+            return null;
         }
-        StageInvoker invoker = new StageInvoker(partition);
-        KeyedView view = new PrefixedView(
+        return new PrefixedView(
                 invoker,
                 query.getKey(),
                 PartitionLayout.createStatePrefix(layout, stage, query.getKey()),
                 () -> StageVersions.findStage(versions.readVersion(invoker), stageName)
                         .getNumber());
-        return getStage(stageName).runQuery(invoker, view, query.getQuery());
     }
 
     private Optional<FailedItem> applyInput(StageTransaction transaction, PendingItem pending) {

@@ -290,6 +290,25 @@ public final class KeyedStateMachine implements GroupStateMachine {
                 : NO_RESULT;
     }
 
+    @Override
+    public byte @Nullable [] findAlternativeQuery(int groupId, KeyValueReader state, byte[] operation) {
+        KeyedCommand command =
+                Codec.decodeTrusted(PartitionOperation::parseFrom, operation).getCommand();
+        if (!command.hasAlternativeQuery()) {
+            return null;
+        }
+        KeyedQuery query = KeyedQuery.newBuilder()
+                .setStageName(command.getStageName())
+                .setKey(command.getKey())
+                .setQuery(command.getAlternativeQuery())
+                .build();
+        // The repetition of an applied command must get the stored result.
+        return applier.needsCommand(state, query)
+                        || state.get(createCommandKey(command.getStream(), command.getCommandId())) != null
+                ? null
+                : query.toByteArray();
+    }
+
     /** Starts a replay. Until it ends, the partition rejects ordinary deliveries, commands and queries. */
     @Override
     public void applyPossibleLoss(int groupId, KeyValueTransaction state, boolean hasLostMajority) {

@@ -15,6 +15,7 @@ import io.stageflow.cluster.keyed.proto.UnfinishedRecord;
 import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.Placement;
 import io.stageflow.cluster.raft.RaftGroups;
@@ -103,8 +104,27 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
 
     @Override
     public CompletableFuture<byte[]> executeCommand(String key, byte[] command) {
+        return sendCommand(key, command, /* alternativeQuery= */ null);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> runQueryOrCommand(String key, byte[] query, byte[] command) {
+        return sendCommand(key, command, query);
+    }
+
+    @Override
+    public boolean isUpgradePending() {
+        return membership.getMap().formatVersion() < FormatVersions.NEWEST;
+    }
+
+    private CompletableFuture<byte[]> sendCommand(String key, byte[] command, byte @Nullable [] alternativeQuery) {
         return sendToOwner(key, partitionId -> {
             StreamId streamId = log.getCommandStreamId();
+            // A leader of the previous release would always run the command.
+            if (alternativeQuery != null && (streamId == null || isUpgradePending())) {
+                return groups.runQuery(
+                        partitionId, createQuery(key, alternativeQuery).toByteArray(), TIMEOUT);
+            }
             if (streamId == null) {
                 throw new UnavailableException("this node has no open stream");
             }
@@ -119,6 +139,9 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
                     .setLowestPendingId(commandIds.pendingIds.first())
                     .setKey(key)
                     .setCommand(ByteString.copyFrom(command));
+            if (alternativeQuery != null) {
+                keyedCommand.setAlternativeQuery(ByteString.copyFrom(alternativeQuery));
+            }
             return groups.replicateWithDeadline(
                             partitionId,
                             PartitionOperation.newBuilder()

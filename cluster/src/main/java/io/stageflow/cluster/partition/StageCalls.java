@@ -9,6 +9,7 @@ import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.metrics.Metrics;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,17 @@ final class StageCalls<I> {
                 invoker,
                 "a query",
                 () -> UnsafeByteOperations.unsafeWrap(vertex.stage().runQuery(state, query.toByteArray())));
+    }
+
+    /** Returns false if the stage throws, so that the query runs. */
+    boolean needsCommand(StageInvoker invoker, KeyedView state, ByteString query) {
+        AtomicBoolean needsCommand = new AtomicBoolean();
+        Throwable failure =
+                invoker.invokeStage(() -> needsCommand.set(vertex.stage().needsCommand(state, query.toByteArray())));
+        if (failure != null) {
+            var _ = reportFailure("needsCommand", failure);
+        }
+        return needsCommand.get();
     }
 
     private CommandResult callStage(StageInvoker invoker, String description, Supplier<ByteString> call) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyValueTransaction;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic state machine of Raft groups. It runs on the event loop and keeps all state in the group's entries,
@@ -14,6 +15,14 @@ public interface GroupStateMachine {
     byte[] applyOperation(int groupId, GroupTransaction state, byte[] operation);
 
     byte[] runQuery(int groupId, KeyValueReader state, byte[] query);
+
+    /**
+     * Returns a query whose result the leader may return instead of replicating {@code operation}, or null. Called only
+     * for operations with a deadline. {@code state} may lack committed entries.
+     */
+    default byte @Nullable [] findAlternativeQuery(int groupId, KeyValueReader state, byte[] operation) {
+        return null;
+    }
 
     /**
      * Whether {@link #applyOperation} and {@link #runQuery} may run on any thread, concurrently with all other calls.

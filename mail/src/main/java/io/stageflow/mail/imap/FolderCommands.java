@@ -7,10 +7,11 @@ import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.client.MailboxClient;
+import io.stageflow.mail.mailbox.client.OpenedFolder;
+import io.stageflow.mail.proto.FolderOpening;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
-import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -111,10 +112,13 @@ record FolderCommands(
     }
 
     private void writeStatus(String name, List<String> items) throws IOException {
-        int folderId = client.findFolderId(name, MailboxReply.Status.NO_SUCH_FOLDER);
-        StateQuery.Builder query = StateQuery.newBuilder().setFolderId(folderId);
-        MailboxReply reply = client.withRequiredName(name)
-                .runQuery(items.contains("RECENT") ? query.setSnapshot(true) : query.setState(true));
+        MailboxReply reply = OpenedFolder.openFolder(
+                        client,
+                        FolderOpening.newBuilder()
+                                .setName(name)
+                                .setIncludesSelection(items.contains("RECENT"))
+                                .build())
+                .reply();
         FolderState state = reply.getState();
         connection.writeLine("* STATUS " + settings.getFolderNames().formatName(name) + " "
                 + ImapSyntax.formatList(items.stream()

@@ -8,7 +8,9 @@ import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.client.MailboxClient;
+import io.stageflow.mail.mailbox.client.OpenedFolder;
 import io.stageflow.mail.net.TimeSlice;
+import io.stageflow.mail.proto.FolderOpening;
 import io.stageflow.mail.proto.MailboxReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -224,11 +226,13 @@ final class ImapSession implements Runnable {
                 String folderName = reader.readFolderName();
                 reader.expectEnd();
                 selected = null;
-                selected = new SelectedFolder(
-                        connection,
-                        client.withRequiredName(folderName),
-                        client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_FOLDER),
-                        name.equals("EXAMINE"));
+                boolean isReadOnly = name.equals("EXAMINE");
+                FolderOpening opening = FolderOpening.newBuilder()
+                        .setName(folderName)
+                        .setClaimsRecent(!isReadOnly)
+                        .setIncludesSelection(true)
+                        .build();
+                selected = new SelectedFolder(connection, client, OpenedFolder.openFolder(client, opening), isReadOnly);
                 if (!viewLease.tryReserveMemory(selected)) {
                     selected = null;
                     throw ImapException.createNo(NO_VIEW_MEMORY_TEXT);

@@ -9,6 +9,7 @@ import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.mailbox.client.MailboxClient;
+import io.stageflow.mail.mailbox.client.OpenedFolder;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
@@ -60,16 +61,17 @@ final class SelectedFolder {
     private @Nullable List<String> announcedKeywords;
 
     /** Selects the folder and writes the untagged responses of SELECT. */
-    SelectedFolder(ImapConnection connection, MailboxClient client, int folderId, boolean isReadOnly)
+    SelectedFolder(ImapConnection connection, MailboxClient client, OpenedFolder opened, boolean isReadOnly)
             throws IOException {
         this.connection = connection;
-
-        this.folderId = folderId;
+        this.folderId = opened.folderId();
         this.isReadOnly = isReadOnly;
-        MailboxReply snapshot = client.runQuery(createQuery().setSelection(true));
+        MailboxReply snapshot = opened.reply();
         this.client = new MailboxClient(client.keyedClient(), client.mailbox(), snapshot.getUidValidity());
         announceKeywords(snapshot.getState());
-        addMessages(snapshot.getState(), FolderUids.collectExpungedUids(snapshot));
+        SequenceSet expungedUids = FolderUids.collectExpungedUids(snapshot);
+        recentUids.addAll(SequenceSets.computeDifference(opened.claimedUids(), expungedUids));
+        addMessages(snapshot.getState(), expungedUids);
         state = snapshot.getState();
         if (snapshot.getFirstUnseenUid() != 0) {
             connection.writeLine(

@@ -19,6 +19,16 @@ record SessionKeyedClient(KeyedClient delegate, ImapConnection connection) imple
     }
 
     @Override
+    public CompletableFuture<byte[]> runQueryOrCommand(String key, byte[] query, byte[] command) {
+        return awaitReply(delegate.runQueryOrCommand(key, query, command));
+    }
+
+    @Override
+    public boolean isUpgradePending() {
+        return delegate.isUpgradePending();
+    }
+
+    @Override
     public CompletableFuture<Void> awaitChange(String key, byte[] query, byte[] knownResult) {
         return delegate.awaitChange(key, query, knownResult);
     }

@@ -5,6 +5,7 @@ import static io.stageflow.mail.mailbox.InterceptingClient.runBefore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.imap.ImapFixture.Client;
+import io.stageflow.mail.mailbox.InterceptingClient;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.StateQuery;
@@ -113,6 +114,8 @@ class ConcurrentFolderChangeTest {
     @ParameterizedTest
     @ValueSource(strings = {"STATUS Old (MESSAGES)", "SELECT Old"})
     void reportsNoFolderUnderItsFormerName(String command) throws IOException {
+        // Only a leader of release b4d3e84c needs separate queries for the name and the folder.
+        fixture.requests.interceptQuery(StateQuery::hasOpening, InterceptingClient::answerUnsupported);
         fixture.requests.interceptQuery(query -> query.getFolderId() > 2, runBefore(this::rotateFolder));
         assertThat(client.tryCommand(command)).contains("tag NO [NONEXISTENT]").doesNotContain("1024");
     }

@@ -106,11 +106,12 @@ class FailedCommandTest {
         AtomicInteger copyCount = new AtomicInteger();
         for (int index = 0; index < 100; index++) {
             fixture.requests.interceptQuery(
-                    query -> query.getFolderId() == Folders.JUNK.getFolderId(),
+                    query -> query.getFolderId() == Folders.JUNK.getFolderId() || query.hasOpening(),
                     runBefore(() -> startCopy(copyCount.incrementAndGet())));
         }
 
-        assertJunkCount(1);
+        // The query by name finds a pending copy, so the second query is the one whose result is reported.
+        assertJunkCount(2);
     }
 
     @Test

@@ -218,7 +218,7 @@ class FolderViewMemoryTest {
     /** The mailbox answers as if INBOX had {@code uids}, which would take minutes to store. */
     private static void interceptSelection(ImapFixture fixture, SequenceSet uids) {
         long endUid = uids.getRange(uids.getRangeCount() - 1).end();
-        fixture.requests.interceptQuery(StateQuery::hasSelection, sendRequest -> {
+        fixture.requests.interceptQuery(StateQuery::hasOpening, sendRequest -> {
             MailboxReply.Builder reply =
                     MailboxReply.parseFrom(sendRequest.get().join()).toBuilder();
             reply.getStateBuilder().setLastUid(endUid - 1).setLastClaimedUid(endUid - 1);

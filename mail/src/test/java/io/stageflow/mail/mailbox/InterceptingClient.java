@@ -3,6 +3,7 @@ package io.stageflow.mail.mailbox;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.registry.RegistryTransfer;
 import java.util.List;
@@ -49,6 +50,14 @@ public final class InterceptingClient implements KeyedClient {
         rules.add(new Rule(request -> request instanceof StateQuery query && matchesQuery.test(query), interceptor));
     }
 
+    /** An interceptor that answers as a release does that lacks the request. */
+    public static CompletableFuture<byte[]> answerUnsupported(Supplier<CompletableFuture<byte[]>> sendRequest) {
+        return CompletableFuture.completedFuture(MailboxReply.newBuilder()
+                .setStatus(MailboxReply.Status.UNSUPPORTED)
+                .build()
+                .toByteArray());
+    }
+
     public static Interceptor runBefore(Callable<?> action) {
         return sendRequest -> {
             action.call();
@@ -66,6 +75,18 @@ public final class InterceptingClient implements KeyedClient {
     public CompletableFuture<byte[]> runQuery(String key, byte[] query) {
         Supplier<CompletableFuture<byte[]>> sendRequest = () -> delegate.runQuery(key, query);
         return applyRules(key, () -> Codec.decodeTrusted(StateQuery::parseFrom, query), sendRequest);
+    }
+
+    /** Interceptors see the request as its query. */
+    @Override
+    public CompletableFuture<byte[]> runQueryOrCommand(String key, byte[] query, byte[] command) {
+        Supplier<CompletableFuture<byte[]>> sendRequest = () -> delegate.runQueryOrCommand(key, query, command);
+        return applyRules(key, () -> Codec.decodeTrusted(StateQuery::parseFrom, query), sendRequest);
+    }
+
+    @Override
+    public boolean isUpgradePending() {
+        return delegate.isUpgradePending();
     }
 
     @Override

@@ -113,6 +113,14 @@ public final class GroupMember {
         return leadership;
     }
 
+    /** Like {@link #replicate}, but runs the state machine's alternative query instead if there is one. */
+    public CompletableFuture<byte @Nullable []> replicateOrQuery(byte[] operation, @Nullable LeaderTime deadline) {
+        byte[] query = deadline == null || getLeadership() == null
+                ? null
+                : callGuarded(() -> state.findAlternativeQuery(operation));
+        return query == null ? replicate(operation, deadline) : runQuery(query, /* confirmsTerm= */ true);
+    }
+
     /** Completes with null if the caller should try again, here or at another leader. */
     public CompletableFuture<byte @Nullable []> replicate(byte[] operation, @Nullable LeaderTime deadline) {
         Leadership leader = getLeadership();

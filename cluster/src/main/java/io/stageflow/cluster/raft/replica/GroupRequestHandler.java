@@ -48,7 +48,9 @@ final class GroupRequestHandler {
             LeaderTime deadline =
                     request.message().hasDeadline() ? request.message().getDeadline() : null;
             return serveRequest(
-                    RaftMethods.REPLICATE, request, (member, operation) -> member.replicate(operation, deadline));
+                    RaftMethods.REPLICATE,
+                    request,
+                    (member, operation) -> member.replicateOrQuery(operation, deadline));
         });
         rpc.registerHandler(RaftMethods.QUERY, (_, request) -> serveQuery(request));
         rpc.registerHandler(

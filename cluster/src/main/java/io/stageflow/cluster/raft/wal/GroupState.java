@@ -95,6 +95,10 @@ public final class GroupState {
         return stateMachine.runQuery(groupId, source, query);
     }
 
+    public byte @Nullable [] findAlternativeQuery(byte[] operation) {
+        return stateMachine.findAlternativeQuery(groupId, reader, operation);
+    }
+
     public ByteString createTermOperation() {
         return ByteString.copyFrom(stateMachine.createTermOperation(memberCodes));
     }

@@ -180,6 +180,12 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
         }
     }
 
+    MailboxReply sendQueryOrCommand(StateQuery.Builder query, MailboxCommand.Builder command) {
+        command.setEpochSeconds(Instant.now().getEpochSecond());
+        return sendRequest(() -> keyedClient.runQueryOrCommand(
+                mailbox, query.build().toByteArray(), command.build().toByteArray()));
+    }
+
     public Optional<FolderEntry> findFolder(String name) {
         return Folders.findFolder(readExcerpt(name), name);
     }

@@ -50,6 +50,19 @@ final class Deliveries {
         return HashCommon.murmurHash3(message.getSequence()) % meanInterval == 0;
     }
 
+    /** Whether a delivery follows {@code checkpoint}. It ignores those that version 1 has left pending. */
+    static boolean hasUncountedDelivery(KeyedView state, int folderId, FolderState checkpoint) {
+        AtomicBoolean hasDelivery = new AtomicBoolean();
+        if (Folders.isPermanent(folderId)) {
+            MailboxLayout.DELIVERY.scanEntries(
+                    state, folderId, checkpoint.getDeliveries().getLastSequence() + 1, Long.MAX_VALUE, (_, _) -> {
+                        hasDelivery.set(true);
+                        return false;
+                    });
+        }
+        return hasDelivery.get();
+    }
+
     /** Makes the stored state of a folder include all its deliveries. */
     static void countDeliveries(KeyedState state, int folderId) {
         if (!Folders.isPermanent(folderId)) {

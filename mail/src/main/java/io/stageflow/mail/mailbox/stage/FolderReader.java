@@ -25,6 +25,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 
 /** Reads one folder during one call of the stage. */
@@ -96,6 +97,19 @@ class FolderReader {
         if (folder.getMessageCount() < folder.getLastUid()) {
             readChangeEntries(MailboxLayout.EXPUNGED, 0, reply);
         }
+    }
+
+    final boolean isSnapshotWithin(long maxSizeBytes) {
+        AtomicLong sizeBytes = new AtomicLong();
+        if (folder.getMessageCount() < folder.getLastUid()) {
+            MailboxLayout.EXPUNGED.scanEntries(
+                    reader,
+                    folderId,
+                    0,
+                    Long.MAX_VALUE,
+                    (_, value) -> sizeBytes.addAndGet(value.length) <= maxSizeBytes);
+        }
+        return sizeBytes.get() <= maxSizeBytes;
     }
 
     final void readSelection(MailboxReply.Builder reply) {

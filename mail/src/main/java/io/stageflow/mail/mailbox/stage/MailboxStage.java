@@ -72,7 +72,9 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         MailboxCommand command = Codec.decodeTrusted(MailboxCommand::parseFrom, encodedCommand);
         prepareChange(state);
         return buildReply(reply -> {
-            if (command.getFolderId() == 0) {
+            if (command.hasOpenFolder() && MailboxVersions.hasVersion4(state)) {
+                FolderOpener.applyCommand(state, command, reply);
+            } else if (command.getFolderId() == 0) {
                 CatalogStore.migrateHeader(state);
                 new CatalogWriter(state, command.getEpochSeconds()).applyCommand(command, reply);
             } else {
@@ -96,10 +98,17 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                 case TRANSFER -> reply.setTransfer(RecordedTransfers.readTransfer(state));
                 case IMPORTED_FILES ->
                     reply.setImportedFiles(ImportedFileTable.readPage(state, query.getImportedFiles()));
+                case OPENING -> FolderOpener.runQuery(state, query.getOpening(), reply);
                 case USAGE -> reply.setState(MailboxUsage.sumFolders(state));
                 default -> readFolder(DeliveryState.createOverlay(state), query, reply);
             }
         });
+    }
+
+    @Override
+    public boolean needsCommand(KeyedView state, byte[] encodedQuery) {
+        StateQuery query = Codec.decodeTrusted(StateQuery::parseFrom, encodedQuery);
+        return query.hasOpening() && FolderOpener.needsCommand(state, query.getOpening());
     }
 
     private static byte[] buildReply(Consumer<MailboxReply.Builder> operation) {
