@@ -19,6 +19,11 @@ public enum Mechanism {
     PARTITION_REFUSAL,
     /** Disabled: deliveries never linger to share a Raft operation. */
     DELIVERY_BATCHING,
+    /**
+     * Disabled: loaded followers execute every entry too, so the checksums show each wrong result of a leader. See
+     * {@code journal/copied-writes.md}.
+     */
+    COPIED_WRITES,
     /** Disabled: deferred stages keep up under overload too. */
     DEFERRAL,
     /**

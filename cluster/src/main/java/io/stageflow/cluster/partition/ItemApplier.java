@@ -58,6 +58,12 @@ final class ItemApplier {
         graph.keyedVertices().forEach(vertex -> stages.put(vertex.name(), new StageCalls<>(vertex, metrics)));
     }
 
+    /** Runs on the event loop, once the operation's writes are stored. */
+    void reportEffects(OperationEffects effects) {
+        effects.appliedItemCounts.forEach((stageName, itemCount) -> getStage(stageName).appliedCount += itemCount);
+        effects.changedKeys.forEach(changeListener);
+    }
+
     static ItemPosition createOutputPosition(String vertexName) {
         return ItemPosition.newBuilder()
                 .setKind(ItemKind.VERTEX_OUTPUT)
@@ -256,8 +262,7 @@ final class ItemApplier {
 
     private void commitCall(StageTransaction transaction, StageTransaction.KeyState state, ItemLineage lineage) {
         state.commitChanges();
-        String key = state.getKey();
-        transaction.partition.addEffect(() -> changeListener.accept(key));
+        transaction.effects.changedKeys.add(state.getKey());
         ItemLineage nextLineage = lineage;
         if (state.result != null && !lineage.getResultToken().isEmpty()) {
             passResult(transaction, state.getKey(), state.result, lineage);

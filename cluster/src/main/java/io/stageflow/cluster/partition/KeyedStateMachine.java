@@ -39,7 +39,9 @@ import io.stageflow.core.graph.KeyValueTransaction;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.util.SequenceSet;
 import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
+import io.stageflow.cluster.keyed.proto.CopiedEffects;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
@@ -62,6 +64,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
     private final Partitioning partitioning;
     private final ItemApplier applier;
     private final boolean isThreadSafe;
+    private final int codeFingerprint;
     private @Nullable ClusterVersions clusterVersions;
     private long duplicateCount;
     private volatile long copyEpochMicros;
@@ -70,6 +73,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
     public KeyedStateMachine(Graph<?> graph, Partitioning partitioning, Metrics metrics) {
         this.partitioning = partitioning;
         this.versions = new StageVersions(graph);
+        this.codeFingerprint = Arrays.hashCode(versions.ownVersion.toByteArray());
         this.isThreadSafe =
                 graph.keyedVertices().stream().allMatch(vertex -> vertex.stage().isThreadSafe());
         this.applier = new ItemApplier(
@@ -329,13 +333,36 @@ public final class KeyedStateMachine implements GroupStateMachine {
     }
 
     private StageTransaction openTransaction(int groupId, GroupTransaction state) {
-        return new StageTransaction(groupId, state, versions.requireApplicableVersion(groupId, state));
+        StageTransaction transaction =
+                new StageTransaction(groupId, state, versions.requireApplicableVersion(groupId, state));
+        addEffects(state, transaction.effects);
+        return transaction;
+    }
+
+    private void addEffects(GroupTransaction state, OperationEffects effects) {
+        state.addEffect(() -> {
+            duplicateCount += effects.duplicateCount;
+            applier.reportEffects(effects);
+        });
+    }
+
+    /** A replica with other stages executes the operation, so that it notices if it cannot apply their version. */
+    @Override
+    public boolean adoptEffects(GroupTransaction state, ByteString encodedEffects) {
+        CopiedEffects copied = Codec.decodeTrusted(CopiedEffects::parseFrom, encodedEffects.toByteArray());
+        if (copied.getCodeFingerprint() != codeFingerprint) {
+            return false;
+        }
+        addEffects(state, new OperationEffects(copied));
+        return true;
     }
 
     /** Opens the transaction of an operation that calls stages. */
     private StageTransaction openTransaction(int groupId, GroupTransaction state, PartitionOperation operation) {
         StageTransaction transaction = openTransaction(groupId, state);
         transaction.formatVersion = operation.getFormatVersion();
+        // The copied effects omit the calls of the outbox listener.
+        state.allowCopies(() -> transaction.forwardedCount == 0 ? transaction.effects.encodeEffects(codeFingerprint) : null);
         return transaction;
     }
 
@@ -405,7 +432,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
             }
             for (DeliveryRecord record : deliveries.getRecordsList()) {
                 if (applied.contains(record.getSequence())) {
-                    state.addEffect(() -> duplicateCount++);
+                    transaction.effects.duplicateCount++;
                     hasDuplicates = true;
                 } else {
                     if (batch.getWereFinished()) {
@@ -429,8 +456,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
         });
         if (batch.hasForwarded()) {
             List<ForwardedRecord> records = OutboxTable.takeNewRecords(state, batch.getForwarded());
-            int repeatedCount = batch.getForwarded().getRecordsCount() - records.size();
-            state.addEffect(() -> duplicateCount += repeatedCount);
+            transaction.effects.duplicateCount += batch.getForwarded().getRecordsCount() - records.size();
             records.forEach(record -> applier.applyItems(
                     transaction, record.getKey(), record.getItems(), record.getBodyReference(), record.getLineage()));
         }

@@ -22,7 +22,9 @@ final class StageCalls<I> {
     private static final Logger LOGGER = LoggerFactory.getLogger(StageCalls.class);
 
     private final Graph.KeyedVertex<I> vertex;
-    private long appliedCount;
+
+    /** Owned by the event loop. */
+    long appliedCount;
 
     StageCalls(Graph.KeyedVertex<I> vertex, Metrics metrics) {
         this.vertex = vertex;
@@ -45,7 +47,7 @@ final class StageCalls<I> {
         if (failure != null) {
             return reportFailure("the item id=" + PartitionLayout.decodeMessageId(pending.getLineage()), failure);
         }
-        transaction.partition.addEffect(() -> appliedCount++);
+        transaction.effects.appliedItemCounts.merge(vertex.name(), 1, Integer::sum);
         return null;
     }
 

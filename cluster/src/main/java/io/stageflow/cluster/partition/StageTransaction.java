@@ -35,6 +35,7 @@ final class StageTransaction {
     final GraphVersion version;
     final StageInvoker invoker;
     final GroupTransaction partition;
+    final OperationEffects effects = new OperationEffects();
 
     /** See {@code PartitionOperation.format_version}. */
     int formatVersion;

@@ -41,6 +41,15 @@ public interface GroupStateMachine {
      */
     default void applyPossibleLoss(int groupId, KeyValueTransaction state, boolean hasLostMajority) {}
 
+    /**
+     * Adds the effects that the leader has passed to {@link GroupTransaction#allowCopies} to {@code state}, which then
+     * gets the leader's writes. If the result is false, the operation is executed instead. As thread-safe as
+     * {@link #applyOperation}.
+     */
+    default boolean adoptEffects(GroupTransaction state, ByteString encodedEffects) {
+        return true;
+    }
+
     /** Identifies this node's code for {@link #createTermOperation} on other nodes. */
     default ByteString describeCode() {
         return ByteString.EMPTY;

@@ -3,6 +3,7 @@ package io.stageflow.control.peer;
 import static io.stageflow.control.ControlSettings.CONDITION_HOLD_TICKS;
 import static io.stageflow.control.ControlSettings.CONDITION_ONSET_TICKS;
 import static io.stageflow.control.ControlSettings.LOOP_WAITS_PER_REQUEST;
+import static io.stageflow.control.ControlSettings.MIN_CYCLE_UTILIZATION;
 import static io.stageflow.control.ControlSettings.MIN_OFFLOAD_UTILIZATION;
 import static io.stageflow.control.ControlSettings.REMOTE_COST_FACTOR;
 import static io.stageflow.control.ControlSettings.SIGNIFICANT_DELAY_NANOS;
@@ -58,6 +59,7 @@ public final class PeerHealth {
     private StarvationDetector starvation = new StarvationDetector();
     private HealthReport localReport = HealthReport.UNKNOWN;
     private long lastLongStallNanos;
+    private double minLoadedUtilization = MIN_CYCLE_UTILIZATION;
 
     /** The reports of the live partners. A node that has lost them all still compares itself with the last ones. */
     private List<HealthReport> referenceReports = List.of();
@@ -215,6 +217,16 @@ public final class PeerHealth {
                 LOOP_WAITS_PER_REQUEST * (double) getReport(nodeId).cpuDelayNanos() / SIGNIFICANT_DELAY_NANOS - 1,
                 0,
                 1);
+    }
+
+    /** Whether this node or a partner uses so much CPU that saving some is worth a little latency or redundancy. */
+    public boolean isLoaded(int nodeId) {
+        return getReport(nodeId).cpuUtilization() >= minLoadedUtilization;
+    }
+
+    /** Lets a simulation run the paths of loaded nodes without the load. */
+    public void setMinLoadedUtilization(double minLoadedUtilization) {
+        this.minLoadedUtilization = minLoadedUtilization;
     }
 
     /** Whether the node refuses requests, or uses all its CPU without deferred work. */

@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import io.stageflow.cluster.raft.proto.EntryWrites;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,8 @@ final class ApplyQueue {
     private final GroupLog log;
     private final GroupState state;
     private final Guard guard;
+    private final Consumer<GroupState.PreparedEntry> onStored;
+    private final WriteSetQueue leaderWrites;
     private final @Nullable TaskExecutor executor;
     private final ArrayDeque<Step> steps = new ArrayDeque<>();
     private @Nullable DetachedExecution runningExecution;
@@ -66,13 +70,15 @@ final class ApplyQueue {
     /** The state then lacks an entry, so no later step may be executed on it. */
     private boolean hasMemberFailed;
 
-    ApplyQueue(RaftContext context, int groupId, GroupLog log, GroupState state, Guard guard) {
+    ApplyQueue(RaftContext context, int groupId, GroupLog log, GroupState state, Guard guard, Consumer<GroupState.PreparedEntry> onStored) {
         this.context = context;
         this.groupId = groupId;
         this.log = log;
         this.admittedIndex = state.getIndex();
         this.state = state;
         this.guard = guard;
+        this.onStored = onStored;
+        this.leaderWrites = new WriteSetQueue(context);
         this.executor = state.isStateMachineThreadSafe() ? context.stateMachineExecutor : null;
     }
 
@@ -85,12 +91,21 @@ final class ApplyQueue {
         boolean hadBacklog = hasBacklog();
         log.raiseCommitIndex(index);
         if (isAwaited && !hadBacklog) {
-            return addEntry(log.loadEntry(index));
+            return addEntry(log.loadEntry(index), /* needsResult= */ true);
         }
         if (!isLagAllowed()) {
             context.applyPacer.addDueEntry(this);
         }
         return null;
+    }
+
+    /** Keeps the writes that a leader has sent, until their entries are admitted. */
+    void addLeaderWrites(List<EntryWrites> writeSets) {
+        for (EntryWrites writes : writeSets) {
+            if (writes.getPosition().getIndex() > admittedIndex) {
+                leaderWrites.addWrites(writes);
+            }
+        }
     }
 
     /** The cluster map is small, and the node acts on it. */
@@ -131,7 +146,7 @@ final class ApplyQueue {
     /** Turns the first entry of the backlog into a step. */
     void admitEntry() {
         byte[] result = guard.callStep(() -> {
-            var _ = addEntry(log.loadEntry(admittedIndex + 1));
+            var _ = addEntry(log.loadEntry(admittedIndex + 1), /* needsResult= */ false);
             return EMPTY_RESULT;
         });
         hasMemberFailed |= result == null;
@@ -143,12 +158,25 @@ final class ApplyQueue {
         drainSteps();
     }
 
-    private CompletableFuture<byte @Nullable []> addEntry(RaftEntry entry) {
+    private CompletableFuture<byte @Nullable []> addEntry(RaftEntry entry, boolean needsResult) {
         admittedIndex = entry.getIndex();
-        return addStep(entry.getSerializedSize(), entry.hasOperation(), () -> state.applyEntry(entry), execution -> {
-            GroupState.PreparedEntry prepared = execution.prepareEntry(entry);
-            return () -> state.storeEntry(prepared);
-        });
+        EntryWrites receivedWrites = leaderWrites.removeThrough(admittedIndex);
+        EntryWrites writes = needsResult ? null : receivedWrites;
+        return addStep(
+                entry.getSerializedSize() + (writes == null ? 0 : writes.getSerializedSize()),
+                entry.hasOperation(),
+                () -> storeEntry(state.prepareEntry(entry, writes)),
+                execution -> {
+                    GroupState.PreparedEntry prepared = execution.prepareEntry(entry, writes);
+                    return () -> storeEntry(prepared);
+                });
+    }
+
+    private byte[] storeEntry(GroupState.PreparedEntry entry) {
+        byte[] result = state.storeEntry(entry);
+        context.copiedEntryCount += entry.isCopied() ? 1 : 0;
+        onStored.accept(entry);
+        return result;
     }
 
     /** The query sees all entries that were added before it. */

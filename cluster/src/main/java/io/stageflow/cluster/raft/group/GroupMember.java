@@ -61,7 +61,7 @@ public final class GroupMember {
         this.restriction = restriction;
         List<RaftEntry> entries = log.listUncommittedEntries();
         this.scheduler = new MicroRaftScheduler(context.environment.getEventLoop());
-        this.applyQueue = new ApplyQueue(context, groupId, log, state, step -> callGuarded(() -> step.get()));
+        this.applyQueue = new ApplyQueue(context, groupId, log, state, step -> callGuarded(() -> step.get()), this::onEntryStored);
         Callbacks callbacks = new Callbacks();
         this.node = new MicroRaftNode(RaftNode.newBuilder()
                 .setGroupId(groupId)
@@ -174,6 +174,7 @@ public final class GroupMember {
         if (!isRunning || !elections.admitMessage(senderId, message)) {
             return;
         }
+        applyQueue.addLeaderWrites(message.getAppend().getAppliedWritesList());
         Leadership leader = getLeadership();
         if (message.hasQueryCheck()) {
             context.sendMessage(
@@ -227,6 +228,13 @@ public final class GroupMember {
 
     private @Nullable CompletableFuture<byte @Nullable []> commitEntry(long index) {
         return applyQueue.commitEntry(index, pendingRequestCount > 0 || node.isLeader());
+    }
+
+    private void onEntryStored(GroupState.PreparedEntry entry) {
+        Leadership leader = getLeadership();
+        if (leader != null) {
+            leader.writeSets.onEntryApplied(entry);
+        }
     }
 
     private void appendEntries(List<LogEntry> entries) {

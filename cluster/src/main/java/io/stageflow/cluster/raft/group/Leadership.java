@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * by the event loop.
  */
 public final class Leadership {
+    final WriteSetSender writeSets;
     private final RaftContext context;
     private final int groupId;
     private final GroupLog log;
@@ -41,6 +42,7 @@ public final class Leadership {
         this.log = log;
         this.node = node;
         this.term = node.getLeaderTerm();
+        this.writeSets = new WriteSetSender(context, state);
         this.followers = new FollowerProgress(context, node);
         this.members = new MemberController(context, groupId, log, state, node, this::isCaughtUp);
         this.transfer = new LeadershipTransfer(context.environment.getEventLoop());
@@ -112,17 +114,22 @@ public final class Leadership {
         return node.listOtherMemberIds();
     }
 
-    /** Returns the heartbeat for {@code followerId}, or null if it is not a member. */
+    /**
+     * Returns the heartbeat for {@code followerId}, or null if it is not a member. Waiting writes follow in a request
+     * of their own, which shares the socket write and keeps the heartbeat small.
+     */
     public @Nullable GroupMessage createHeartbeat(int followerId) {
         if (!term.hasFollower(followerId)) {
             return null;
         }
         long matchIndex = term.getMatchIndex(followerId);
-        return createRequest(AppendEntries.newBuilder()
-                .setPrevious(
-                        matchIndex < log.getBaseIndex()
-                                ? LogPosition.getDefaultInstance()
-                                : log.getPosition(matchIndex)));
+        LogPosition previous =
+                matchIndex < log.getBaseIndex() ? LogPosition.getDefaultInstance() : log.getPosition(matchIndex);
+        GroupMessage heartbeat = createRequest(followerId, AppendEntries.newBuilder().setPrevious(previous));
+        if (writeSets.hasWrites(followerId, previous.getIndex())) {
+            sendRequest(followerId, AppendEntries.newBuilder().setPrevious(previous));
+        }
+        return heartbeat;
     }
 
     void sendEntries(int followerId, long querySequence, long flowSequence) {
@@ -153,7 +160,7 @@ public final class Leadership {
                 || nextIndex > log.getLastIndex()
                 || contact.hasEntriesInFlight
                 || contact.isReading) {
-            context.sendMessage(followerId, createRequest(request));
+            sendRequest(followerId, request);
         } else if (log.isCached(nextIndex)) {
             sendBatch(followerId, request, log.getCachedBatch(nextIndex, maxSizeBytes));
         } else {
@@ -184,7 +191,7 @@ public final class Leadership {
         contact.hasEntriesInFlight = true;
         contact.sentIndex = entries.getLast().getIndex();
         contact.isCatchingUp = contact.sentIndex < log.getLastIndex();
-        context.sendMessage(followerId, createRequest(request.addAllEntries(entries)));
+        sendRequest(followerId, request.addAllEntries(entries));
     }
 
     /**
@@ -294,6 +301,7 @@ public final class Leadership {
 
     void onTick() {
         followers.onTick();
+        writeSets.selectReceivers(listFollowerIds());
         members.onTick();
         for (int followerId : listFollowerIds()) {
             if (followers.getContact(followerId).withheldSecond != null) {
@@ -348,11 +356,11 @@ public final class Leadership {
         // The target may have lost its CPU at the same time. The other follower must then be able to win.
         for (int followerId : listFollowerIds()) {
             if (canAbdicateTo(followerId)) {
-                context.sendMessage(
+                sendRequest(
                         followerId,
-                        createRequest(AppendEntries.newBuilder()
+                        AppendEntries.newBuilder()
                                 .setPrevious(log.getPosition(term.getMatchIndex(followerId)))
-                                .addAllEntries(listMissingEntries(followerId))));
+                                .addAllEntries(listMissingEntries(followerId)));
             }
         }
         sendElectionTrigger(targetId);
@@ -412,9 +420,14 @@ public final class Leadership {
         return node.getCommitIndex();
     }
 
-    private GroupMessage createRequest(AppendEntries.Builder request) {
+    private void sendRequest(int followerId, AppendEntries.Builder request) {
+        writeSets.attachWrites(followerId, request.getPrevious().getIndex() + request.getEntriesCount(), request);
+        context.sendMessage(followerId, createRequest(followerId, request));
+    }
+
+    private GroupMessage createRequest(int followerId, AppendEntries.Builder request) {
         return createMessage()
-                .setAppend(request.setCommitIndex(getCommitIndex()))
+                .setAppend(request.setCommitIndex(writeSets.limitCommitIndex(followerId, getCommitIndex())))
                 .build();
     }
 

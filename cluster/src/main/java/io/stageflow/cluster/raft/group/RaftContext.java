@@ -48,6 +48,8 @@ public final class RaftContext {
     /** The threads of the {@link ApplyQueue}s, or null with one core. Their reads of the store may block. */
     final @Nullable TaskExecutor stateMachineExecutor;
 
+    long copiedEntryCount;
+
     private final Map<Integer, List<GroupMessage>> outbox = new LinkedHashMap<>();
     private int outboxSizeBytes;
     private long groupBudgetBytes;
@@ -67,10 +69,12 @@ public final class RaftContext {
         int coreCount = environment.getWorkers().getThreadCount();
         this.stateMachineExecutor =
                 coreCount > 1 ? environment.createBlockingExecutor("partition", coreCount / 2) : null;
+        environment.getMetrics().registerCounter(
+                "raft_copied_entries", "Entries for which this node stored the leader's writes", () -> (double) copiedEntryCount);
     }
 
     /**
-     * Returns the bound on a group's uncommitted operations, and also on its cached entries. These two, the log
+     * Returns the bound on a group's uncommitted operations, on its cached entries, and on a {@link WriteSetQueue}. The first two, the log
      * positions and the write-ahead log's buffer each have a quarter of the memory share.
      */
     long getGroupBudgetBytes() {

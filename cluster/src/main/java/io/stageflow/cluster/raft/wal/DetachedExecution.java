@@ -1,6 +1,7 @@
 package io.stageflow.cluster.raft.wal;
 
 import io.stageflow.cluster.raft.proto.AppliedState;
+import io.stageflow.cluster.raft.proto.EntryWrites;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.OverlayTransaction;
@@ -29,8 +30,8 @@ public final class DetachedExecution {
     }
 
     /** The event loop passes the results to {@link GroupState#storeEntry}, in order. */
-    public GroupState.PreparedEntry prepareEntry(RaftEntry entry) {
-        lastEntry = state.prepareEntry(entry, getReader(), lastEntry == null ? initialApplied : lastEntry.applied());
+    public GroupState.PreparedEntry prepareEntry(RaftEntry entry, @Nullable EntryWrites leaderWrites) {
+        lastEntry = state.prepareEntry(entry, leaderWrites, getReader(), lastEntry == null ? initialApplied : lastEntry.applied());
         isLastEntryVisible = false;
         return lastEntry;
     }

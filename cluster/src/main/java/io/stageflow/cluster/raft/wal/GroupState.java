@@ -17,7 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
+import com.google.protobuf.UnsafeByteOperations;
+import io.stageflow.cluster.raft.proto.EntryWrites;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +45,21 @@ public final class GroupState {
             GroupTransaction transaction,
             AppliedState applied,
             List<KeyValueStore.Mutation> mutations,
-            byte[] result) {}
+            byte[] result,
+            boolean isCopied) {
+        /** Returns what a follower needs to skip the execution, or null if the state machine does not allow that. */
+        public @Nullable EntryWrites encodeWrites() {
+            ByteString effects = applied.hasChecksum() ? transaction.encodeEffects() : null;
+            return effects == null
+                    ? null
+                    : EntryWrites.newBuilder()
+                            .setPosition(GroupLog.createPosition(applied.getTerm(), applied.getIndex()))
+                            .setWrites(UnsafeByteOperations.unsafeWrap(WriteSetCodec.encodeWrites(transaction)))
+                            .setChecksum(applied.getChecksum())
+                            .setEffects(effects)
+                            .build();
+        }
+    }
 
     public final List<ChangeListener> changeListeners = new ArrayList<>();
 
@@ -123,19 +138,45 @@ public final class GroupState {
 
     /** Applies the next committed entry and returns its result. */
     public byte[] applyEntry(RaftEntry entry) {
-        return storeEntry(prepareEntry(entry, reader, applied));
+        return storeEntry(prepareEntry(entry, /* leaderWrites= */ null));
+    }
+
+    /** Prepares the next committed entry on the current state. */
+    public PreparedEntry prepareEntry(RaftEntry entry, @Nullable EntryWrites leaderWrites) {
+        return prepareEntry(entry, leaderWrites, reader, applied);
     }
 
     /**
-     * Executes {@code entry} on {@code source}, whose descriptor is {@code previous}. As thread-safe as the state
-     * machine.
+     * Executes {@code entry} on {@code source}, whose descriptor is {@code previous}. If it can adopt
+     * {@code leaderWrites} instead, the result is empty. As thread-safe as the state machine.
      */
-    PreparedEntry prepareEntry(RaftEntry entry, KeyValueReader source, AppliedState previous) {
+    PreparedEntry prepareEntry(
+            RaftEntry entry, @Nullable EntryWrites leaderWrites, KeyValueReader source, AppliedState previous) {
         AppliedState.Builder descriptor = previous.toBuilder();
         GroupTransaction transaction = new GroupTransaction(source);
-        byte[] result = executeEntry(entry, transaction, descriptor);
+        boolean isCopied = leaderWrites != null && adoptWrites(entry, leaderWrites, transaction, descriptor);
+        byte[] result = isCopied ? EMPTY_RESULT : executeEntry(entry, transaction, descriptor);
         AppliedState next = descriptor.build();
-        return new PreparedEntry(transaction, next, listMutations(transaction, next), result);
+        return new PreparedEntry(transaction, next, listMutations(transaction, next), result, isCopied);
+    }
+
+    /**
+     * Changes nothing and returns false unless the leader has executed the same entry after the same writes as this
+     * replica. A leader that has diverged therefore does not change the followers that would outvote it (I14).
+     */
+    private boolean adoptWrites(
+            RaftEntry entry, EntryWrites leaderWrites, GroupTransaction transaction, AppliedState.Builder descriptor) {
+        byte[] writes = leaderWrites.getWrites().toByteArray();
+        if (!entry.hasOperation()
+                || leaderWrites.getPosition().getTerm() != entry.getTerm()
+                || !descriptor.hasChecksum()
+                || WriteSetCodec.extendChecksum(descriptor.getChecksum(), writes) != leaderWrites.getChecksum()
+                || !stateMachine.adoptEffects(transaction, leaderWrites.getEffects())) {
+            return false;
+        }
+        WriteSetCodec.decodeWrites(ByteBuffer.wrap(writes), transaction);
+        descriptor.setIndex(entry.getIndex()).setTerm(entry.getTerm()).setChecksum(leaderWrites.getChecksum());
+        return true;
     }
 
     /** Applies the next committed entry, which was executed on the current state, and returns its result. */
@@ -194,25 +235,10 @@ public final class GroupState {
             stateMachine.applyOperation(groupId, transaction, termOperation.toByteArray());
         }
         if (descriptor.hasChecksum() || !termOperation.isEmpty()) {
-            descriptor.setChecksum(extendChecksum(descriptor.getChecksum(), transaction));
+            descriptor.setChecksum(
+                    WriteSetCodec.extendChecksum(descriptor.getChecksum(), WriteSetCodec.encodeWrites(transaction)));
         }
         return result;
-    }
-
-    private static int extendChecksum(int previousChecksum, OverlayTransaction transaction) {
-        CRC32C checksum = new CRC32C();
-        ByteBuffer header = ByteBuffer.allocate(2 * Integer.BYTES);
-        checksum.update(header.putInt(0, previousChecksum).array());
-        transaction.visitWrites((key, value) -> {
-            checksum.update(header.putInt(0, key.length)
-                    .putInt(Integer.BYTES, value == null ? -1 : value.length)
-                    .array());
-            checksum.update(key);
-            if (value != null) {
-                checksum.update(value);
-            }
-        });
-        return (int) checksum.getValue();
     }
 
     private List<KeyValueStore.Mutation> listMutations(OverlayTransaction transaction, AppliedState next) {
