@@ -24,6 +24,11 @@ public enum Mechanism {
      * {@code journal/copied-writes.md}.
      */
     COPIED_WRITES,
+    /**
+     * Disabled: a loaded leader sends each entry to both followers at once, so the third copy is not up to a second
+     * late. See {@code journal/follower-batching.md}.
+     */
+    FOLLOWER_BATCHING,
     /** Disabled: deferred stages keep up under overload too. */
     DEFERRAL,
     /**

@@ -12,6 +12,7 @@ import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.BatchOutcomes;
 import io.stageflow.cluster.keyed.proto.CommandResult;
 import io.stageflow.cluster.keyed.proto.CompletedReleases;
+import io.stageflow.cluster.keyed.proto.CopiedEffects;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.DeliveryRecord;
 import io.stageflow.cluster.keyed.proto.ItemIds;
@@ -38,10 +39,9 @@ import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyValueTransaction;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.util.SequenceSet;
-import java.util.LinkedHashMap;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import io.stageflow.cluster.keyed.proto.CopiedEffects;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
@@ -362,7 +362,8 @@ public final class KeyedStateMachine implements GroupStateMachine {
         StageTransaction transaction = openTransaction(groupId, state);
         transaction.formatVersion = operation.getFormatVersion();
         // The copied effects omit the calls of the outbox listener.
-        state.allowCopies(() -> transaction.forwardedCount == 0 ? transaction.effects.encodeEffects(codeFingerprint) : null);
+        state.allowCopies(
+                () -> transaction.forwardedCount == 0 ? transaction.effects.encodeEffects(codeFingerprint) : null);
         return transaction;
     }
 

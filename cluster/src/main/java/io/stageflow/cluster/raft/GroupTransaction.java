@@ -1,11 +1,11 @@
 package io.stageflow.cluster.raft;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.OverlayTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /** The writes of one entry, and its effects outside the group's state. Both are discarded unless they are stored. */

@@ -65,12 +65,13 @@ final class ScenarioCluster {
     private final Duration replacementDelay;
     private final Duration demotionDelay;
     private final int minRelayNodeCount;
+    private final boolean areNodesLoaded;
     private final BitSet startingNodeIds = new BitSet();
     private @Nullable SimulatedMachine<Client> latentDamageMachine;
 
     /**
      * With {@code hasRandomSettings}, the seed also selects the memory budget, the replacement and demotion delays, and
-     * the use of relays.
+     * the use of relays and of the paths of loaded nodes.
      */
     ScenarioCluster(long seed, boolean hasRandomSettings, Consumer<String> trace) {
         this.machines = new SimulatedCluster<>(seed, 0, this::startClient);
@@ -80,6 +81,7 @@ final class ScenarioCluster {
         this.trace = trace;
         this.minRelayNodeCount =
                 hasRandomSettings && seed % 3 == 0 ? 0 : DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT;
+        this.areNodesLoaded = hasRandomSettings && seed % 5 >= 3;
         this.hasSmallMemory = hasRandomSettings && random.nextInt(4) == 0;
         this.demotionDelay =
                 hasRandomSettings && seed % 2 == 1 ? SHORT_DEMOTION_DELAY : PartnerAbsences.DEFAULT_DEMOTION_DELAY;
@@ -245,6 +247,9 @@ final class ScenarioCluster {
         minPartitionsPerNode.ifPresent(node.getAdministration()::setMinPartitionsPerNode);
         node.getDeliveryForwarder().setMinRelayNodeCount(minRelayNodeCount);
         node.getAdministration().setDemotionDelay(demotionDelay);
+        if (areNodesLoaded) {
+            node.getMembership().getPeerHealth().setMinLoadedUtilization(0);
+        }
         archiveSettings.ifPresent(node::enableArchive);
         node.start();
         return new Client((SimulatedProcess) environment, node, history);

@@ -69,6 +69,7 @@ final class RaftCluster {
     private Duration demotionDelay = PartnerAbsences.DEFAULT_DEMOTION_DELAY;
     private int loadGeneration;
     private boolean isRestarting;
+    private boolean areNodesLoaded;
 
     RaftCluster(long seed, int nodeCount, Consumer<SimulatedMachine<Node>> configuration) {
         this(seed, nodeCount, configuration, /* hasChecksums= */ false);
@@ -99,6 +100,9 @@ final class RaftCluster {
                 new SequenceStateMachine(() -> SimulatedProcess.consumeCpu(environment, applyCpuNanos), hasChecksums),
                 new MapStateMachine());
         groups.setDemotionDelay(demotionDelay);
+        if (areNodesLoaded) {
+            membership.getPeerHealth().setMinLoadedUtilization(0);
+        }
         groups.start();
         membership.startHeartbeats();
         new StoreMonitor(environment).start();
@@ -133,6 +137,13 @@ final class RaftCluster {
                 isRestarting = false;
             }
         });
+    }
+
+    /** From now on, leaders batch the entries of one follower, and followers store the leader's writes. */
+    void treatNodesAsLoaded() {
+        areNodesLoaded = true;
+        nodes.listRunningNodes()
+                .forEach(node -> node.membership().getPeerHealth().setMinLoadedUtilization(0));
     }
 
     void setDemotionDelay(Duration delay) {

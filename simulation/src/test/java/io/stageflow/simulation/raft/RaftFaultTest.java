@@ -56,12 +56,30 @@ class RaftFaultTest {
         runOutages(seed, RaftFaultTest::starveMachines);
     }
 
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void keepsBothWithCopiedWritesAndBatchedFollowers(long seed) {
+        if (seed % 3 == 2) {
+            runOutages(seed, /* hasChecksums= */ true, RaftCluster::treatNodesAsLoaded);
+        } else {
+            runFaults(seed, seed % 4 < 2 ? 1 : 4, /* hasChecksums= */ true, RaftCluster::treatNodesAsLoaded);
+        }
+    }
+
     private static void runOutages(long seed, Consumer<RaftCluster> beforeOutage) {
+        runOutages(seed, /* hasChecksums= */ false, beforeOutage);
+    }
+
+    private static void runOutages(long seed, boolean hasChecksums, Consumer<RaftCluster> beforeOutage) {
         int nodeCount = seed % 3 == 0 ? CLUSTER_SIZE : 3;
-        RaftCluster cluster = new RaftCluster(seed, nodeCount, machine -> {
-            machine.setMemoryBudgetBytes(seed % 5 == 0 ? 200_000 : 4_000_000);
-            machine.setCoreCount(seed % 4 < 2 ? 1 : 4);
-        });
+        RaftCluster cluster = new RaftCluster(
+                seed,
+                nodeCount,
+                machine -> {
+                    machine.setMemoryBudgetBytes(seed % 5 == 0 ? 200_000 : 4_000_000);
+                    machine.setCoreCount(seed % 4 < 2 ? 1 : 4);
+                },
+                hasChecksums);
         cluster.setDemotionDelay(Duration.ofMillis(500));
         cluster.waitUntilHealthy();
         cluster.startLoad(Duration.ofMillis(20), 100);
@@ -149,13 +167,21 @@ class RaftFaultTest {
         return runFaults(seed, coreCount, _ -> {});
     }
 
-    /** In each round any node may crash, but only one loses durable data: that is the fault model. */
     private static long runFaults(long seed, int coreCount, Consumer<RaftCluster> beforeFault) {
+        return runFaults(seed, coreCount, /* hasChecksums= */ false, beforeFault);
+    }
+
+    /** In each round any node may crash, but only one loses durable data: that is the fault model. */
+    private static long runFaults(long seed, int coreCount, boolean hasChecksums, Consumer<RaftCluster> beforeFault) {
         // A small budget makes segments roll and lagging followers need state transfers.
-        RaftCluster cluster = new RaftCluster(seed, CLUSTER_SIZE, machine -> {
-            machine.setMemoryBudgetBytes(seed % 2 == 0 ? 200_000 : 4_000_000);
-            machine.setCoreCount(coreCount);
-        });
+        RaftCluster cluster = new RaftCluster(
+                seed,
+                CLUSTER_SIZE,
+                machine -> {
+                    machine.setMemoryBudgetBytes(seed % 2 == 0 ? 200_000 : 4_000_000);
+                    machine.setCoreCount(coreCount);
+                },
+                hasChecksums);
         SplittableRandom random = cluster.simulation.getRandom();
         List<SimulatedMachine<RaftCluster.Node>> machines = cluster.nodes.listMachines();
         List<SimulatedMachine.StorageImage> images = new ArrayList<>(

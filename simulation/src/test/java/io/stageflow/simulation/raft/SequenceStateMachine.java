@@ -63,6 +63,7 @@ final class SequenceStateMachine implements GroupStateMachine {
             return new byte[0];
         }
         onApply.run();
+        state.allowCopies(() -> ByteString.EMPTY);
         long sequence = findSequence(state, decodeNumber(operation));
         if (sequence == 0) {
             sequence = decodeNumber(state.get(LAST_SEQUENCE_KEY)) + 1;

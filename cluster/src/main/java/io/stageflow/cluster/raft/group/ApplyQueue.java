@@ -3,6 +3,7 @@ package io.stageflow.cluster.raft.group;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.raft.IncompatibleCodeException;
+import io.stageflow.cluster.raft.proto.EntryWrites;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.wal.DetachedExecution;
 import io.stageflow.cluster.raft.wal.GroupLog;
@@ -18,7 +19,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import io.stageflow.cluster.raft.proto.EntryWrites;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +70,13 @@ final class ApplyQueue {
     /** The state then lacks an entry, so no later step may be executed on it. */
     private boolean hasMemberFailed;
 
-    ApplyQueue(RaftContext context, int groupId, GroupLog log, GroupState state, Guard guard, Consumer<GroupState.PreparedEntry> onStored) {
+    ApplyQueue(
+            RaftContext context,
+            int groupId,
+            GroupLog log,
+            GroupState state,
+            Guard guard,
+            Consumer<GroupState.PreparedEntry> onStored) {
         this.context = context;
         this.groupId = groupId;
         this.log = log;

@@ -51,9 +51,11 @@ final class FollowerProgress {
 
     private final RaftContext context;
     private final MicroRaftNode node;
+    private final FollowerBatching batching;
     private final Map<Integer, Contact> contacts = new HashMap<>();
 
-    FollowerProgress(RaftContext context, MicroRaftNode node) {
+    FollowerProgress(RaftContext context, MicroRaftNode node, FollowerBatching batching) {
+        this.batching = batching;
         this.context = context;
         this.node = node;
     }
@@ -100,6 +102,11 @@ final class FollowerProgress {
         });
     }
 
+    /** Whether the follower has answered every request, and lacks only entries that wait for its next batch. */
+    boolean awaitsBatch(int followerId) {
+        return batching.isBatched(followerId) && getContact(followerId).withheldSecond != null;
+    }
+
     /** Whether the follower is starved, and the healthy voters commit and confirm queries without it. */
     boolean isSpared(int followerId) {
         return context.health.isStarved(followerId)
@@ -110,15 +117,15 @@ final class FollowerProgress {
 
     /**
      * Returns whether the request that is due now must wait. Most of a request's cost does not depend on its size, so a
-     * spared follower gets one when the next second of the wall clock begins. The requests of all its leaders then tend
-     * to share one fsync.
+     * spared or batched follower gets one when the next second of the wall clock begins. The requests of all its
+     * leaders then tend to share one fsync.
      */
     boolean withholdRequest(int followerId) {
         Contact contact = getContact(followerId);
         long second = context.environment.getEventLoop().getEpochMillis() / 1000;
         boolean mustWait = !contact.isCatchingUp
                 && (contact.withheldSecond == null || contact.withheldSecond == second)
-                && isSpared(followerId);
+                && (isSpared(followerId) || (!contact.hasEntriesInFlight && batching.delayRequest(followerId)));
         contact.withheldSecond = mustWait ? second : null;
         return mustWait;
     }

@@ -61,7 +61,8 @@ public final class GroupMember {
         this.restriction = restriction;
         List<RaftEntry> entries = log.listUncommittedEntries();
         this.scheduler = new MicroRaftScheduler(context.environment.getEventLoop());
-        this.applyQueue = new ApplyQueue(context, groupId, log, state, step -> callGuarded(() -> step.get()), this::onEntryStored);
+        this.applyQueue = new ApplyQueue(
+                context, groupId, log, state, step -> callGuarded(() -> step.get()), this::onEntryStored);
         Callbacks callbacks = new Callbacks();
         this.node = new MicroRaftNode(RaftNode.newBuilder()
                 .setGroupId(groupId)

@@ -29,6 +29,7 @@ public final class Leadership {
     private final GroupLog log;
     private final MicroRaftNode node;
     private final MicroRaftNode.LeaderTerm term;
+    private final FollowerBatching batching;
     private final FollowerProgress followers;
     private final MemberController members;
     private final LeadershipTransfer transfer;
@@ -43,7 +44,8 @@ public final class Leadership {
         this.node = node;
         this.term = node.getLeaderTerm();
         this.writeSets = new WriteSetSender(context, state);
-        this.followers = new FollowerProgress(context, node);
+        this.batching = new FollowerBatching(context, log, node, this::sendWithheldRequests);
+        this.followers = new FollowerProgress(context, node, batching);
         this.members = new MemberController(context, groupId, log, state, node, this::isCaughtUp);
         this.transfer = new LeadershipTransfer(context.environment.getEventLoop());
         // The clock of a suspended machine stops, so the deadlines of an earlier term are invalid.
@@ -83,6 +85,7 @@ public final class Leadership {
             return false;
         }
         uncommittedBytes += operationSizeBytes;
+        batching.recordOperation(operationSizeBytes);
         return true;
     }
 
@@ -125,7 +128,8 @@ public final class Leadership {
         long matchIndex = term.getMatchIndex(followerId);
         LogPosition previous =
                 matchIndex < log.getBaseIndex() ? LogPosition.getDefaultInstance() : log.getPosition(matchIndex);
-        GroupMessage heartbeat = createRequest(followerId, AppendEntries.newBuilder().setPrevious(previous));
+        GroupMessage heartbeat =
+                createRequest(followerId, AppendEntries.newBuilder().setPrevious(previous));
         if (writeSets.hasWrites(followerId, previous.getIndex())) {
             sendRequest(followerId, AppendEntries.newBuilder().setPrevious(previous));
         }
@@ -143,6 +147,7 @@ public final class Leadership {
             term.cancelBackoff(followerId);
             return;
         }
+        batching.recordRequest(followerId);
         contact.sentQuerySequence = querySequence;
         contact.isCatchingUp = false;
         contact.sentIndex = 0;
@@ -233,14 +238,14 @@ public final class Leadership {
         if (message.getTerm() > log.getCurrentTerm()) {
             node.becomeFollower(message.getTerm());
         } else if (term.hasFollower(followerId) && message.getTerm() == log.getCurrentTerm()) {
-            members.recordResponse(followerId, message);
+            members.recordResponse(followerId, message, followers.awaitsBatch(followerId));
             if (message.hasAppendResult()) {
                 handleResult(followerId, message);
                 sendQueryChecks();
             } else if (message.hasQueryConfirmation()) {
                 term.confirmQueries(followerId, message.getQueryConfirmation());
                 sendQueryChecks();
-            } else if (getCommitIndex() == log.getLastIndex()) {
+            } else if (getCommitIndex() == log.getLastIndex() || followers.awaitsBatch(followerId)) {
                 // Heartbeats keep only an idle leader: one whose entries do not commit steps down.
                 followers.getContact(followerId).silentTicks = 0;
             } else if (context.health.isSlow(followerId) && !context.health.isLocalNodeSlow()) {
@@ -287,6 +292,9 @@ public final class Leadership {
                             .build()));
         }
         if (isCurrent()) {
+            if (term.getMatchIndex(followerId) > term.getReplicatedIndex()) {
+                batching.recordFirstAcknowledgment(followerId);
+            }
             if (term.getMatchIndex(followerId) < log.getLastIndex()) {
                 term.sendEntries(followerId);
             }
@@ -301,18 +309,25 @@ public final class Leadership {
 
     void onTick() {
         followers.onTick();
-        writeSets.selectReceivers(listFollowerIds());
+        List<Integer> followerIds = listFollowerIds();
+        writeSets.selectReceivers(followerIds);
+        batching.onTick(followerIds, isSettled() && !transfer.isActive());
         members.onTick();
-        for (int followerId : listFollowerIds()) {
-            if (followers.getContact(followerId).withheldSecond != null) {
-                term.sendEntries(followerId);
-            }
-        }
+        sendWithheldRequests();
         sendQueryChecks();
         if (transfer.isActive()) {
             transfer.onTick();
         } else {
             changeMembers();
+        }
+    }
+
+    /** Sends those that need not wait any longer. */
+    private void sendWithheldRequests() {
+        for (int followerId : isCurrent() ? listFollowerIds() : List.<Integer>of()) {
+            if (followers.getContact(followerId).withheldSecond != null) {
+                term.sendEntries(followerId);
+            }
         }
     }
 
@@ -333,6 +348,8 @@ public final class Leadership {
     /** Refuses operations for a short time, and tells {@code followerId} to campaign once it has the whole log. */
     void transferTo(int followerId) {
         transfer.startAttempt(followerId);
+        batching.pause();
+        sendWithheldRequests();
         continueTransfer();
     }
 
@@ -398,6 +415,7 @@ public final class Leadership {
 
     /** Resumes what waits for the whole log to commit. */
     private void continueAfterCommit() {
+        batching.onCommit();
         continueTransfer();
         if (members.isPromotionWaiting() && !transfer.isActive()) {
             changeMembers();

@@ -30,7 +30,8 @@ final class MemberController implements MemberChanges.Followers {
     private final IntPredicate isCloseToLogEnd;
 
     /**
-     * By follower id. A follower that cannot write still sends heartbeats, so those count only while it lacks nothing.
+     * By follower id. A follower that cannot write still sends heartbeats, so those count only while it has all that it
+     * was sent.
      */
     private final Map<Integer, Integer> silentTicks = new HashMap<>();
 
@@ -54,11 +55,11 @@ final class MemberController implements MemberChanges.Followers {
     }
 
     /** {@code message} is of the current term, and {@code followerId} is a member. */
-    void recordResponse(int followerId, GroupMessage message) {
+    void recordResponse(int followerId, GroupMessage message, boolean awaitsBatch) {
         if (message.hasAppendResult()) {
             context.partnerAbsences.recordAcknowledgment(followerId);
         }
-        if (message.hasAppendResult() || term.getMatchIndex(followerId) == log.getLastIndex()) {
+        if (message.hasAppendResult() || awaitsBatch || term.getMatchIndex(followerId) == log.getLastIndex()) {
             silentTicks.remove(followerId);
         }
     }

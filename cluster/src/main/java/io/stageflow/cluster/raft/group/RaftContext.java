@@ -49,6 +49,7 @@ public final class RaftContext {
     final @Nullable TaskExecutor stateMachineExecutor;
 
     long copiedEntryCount;
+    long lateCommitCount;
 
     private final Map<Integer, List<GroupMessage>> outbox = new LinkedHashMap<>();
     private int outboxSizeBytes;
@@ -69,13 +70,19 @@ public final class RaftContext {
         int coreCount = environment.getWorkers().getThreadCount();
         this.stateMachineExecutor =
                 coreCount > 1 ? environment.createBlockingExecutor("partition", coreCount / 2) : null;
-        environment.getMetrics().registerCounter(
-                "raft_copied_entries", "Entries for which this node stored the leader's writes", () -> (double) copiedEntryCount);
+        environment
+                .getMetrics()
+                .registerCounter("raft_copied_entries", "Entries for which this node stored the leader's writes", () ->
+                        (double) copiedEntryCount);
+        environment
+                .getMetrics()
+                .registerCounter("raft_late_commits", "Commits that ended the wait of a follower's batch", () ->
+                        (double) lateCommitCount);
     }
 
     /**
-     * Returns the bound on a group's uncommitted operations, on its cached entries, and on a {@link WriteSetQueue}. The first two, the log
-     * positions and the write-ahead log's buffer each have a quarter of the memory share.
+     * Returns the bound on a group's uncommitted operations, on its cached entries, and on a {@link WriteSetQueue}. The
+     * first two, the log positions and the write-ahead log's buffer each have a quarter of the memory share.
      */
     long getGroupBudgetBytes() {
         return groupBudgetBytes;

@@ -64,7 +64,8 @@ final class WriteSetSender {
     /** Moves waiting writes of the entries up to {@code lastIndex} to {@code request}. */
     void attachWrites(int followerId, long lastIndex, AppendEntries.Builder request) {
         WriteSetQueue queue = queuesByFollowerId.get(followerId);
-        for (int sizeBytes = 0; queue != null && queue.getFirstIndex() <= lastIndex && sizeBytes < MAX_BYTES_PER_REQUEST; ) {
+        for (int sizeBytes = 0;
+                queue != null && queue.getFirstIndex() <= lastIndex && sizeBytes < MAX_BYTES_PER_REQUEST; ) {
             EntryWrites writes = queue.removeFirst();
             request.addAppliedWrites(writes);
             sizeBytes += writes.getSerializedSize();

@@ -31,7 +31,8 @@ public final class DetachedExecution {
 
     /** The event loop passes the results to {@link GroupState#storeEntry}, in order. */
     public GroupState.PreparedEntry prepareEntry(RaftEntry entry, @Nullable EntryWrites leaderWrites) {
-        lastEntry = state.prepareEntry(entry, leaderWrites, getReader(), lastEntry == null ? initialApplied : lastEntry.applied());
+        lastEntry = state.prepareEntry(
+                entry, leaderWrites, getReader(), lastEntry == null ? initialApplied : lastEntry.applied());
         isLastEntryVisible = false;
         return lastEntry;
     }

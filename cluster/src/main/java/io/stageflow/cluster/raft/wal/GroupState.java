@@ -1,10 +1,12 @@
 package io.stageflow.cluster.raft.wal;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.raft.GroupStateMachine;
 import io.stageflow.cluster.raft.GroupTransaction;
 import io.stageflow.cluster.raft.proto.AppliedState;
+import io.stageflow.cluster.raft.proto.EntryWrites;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.StateChecksum;
@@ -17,8 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import com.google.protobuf.UnsafeByteOperations;
-import io.stageflow.cluster.raft.proto.EntryWrites;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

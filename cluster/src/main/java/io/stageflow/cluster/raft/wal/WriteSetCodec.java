@@ -15,11 +15,13 @@ final class WriteSetCodec {
 
     static byte[] encodeWrites(OverlayTransaction transaction) {
         AtomicInteger sizeBytes = new AtomicInteger();
-        transaction.visitWrites((key, value) ->
-                sizeBytes.setPlain(sizeBytes.getPlain() + HEADER_SIZE_BYTES + key.length + (value == null ? 0 : value.length)));
+        transaction.visitWrites((key, value) -> sizeBytes.setPlain(
+                sizeBytes.getPlain() + HEADER_SIZE_BYTES + key.length + (value == null ? 0 : value.length)));
         ByteBuffer buffer = ByteBuffer.allocate(sizeBytes.getPlain());
         transaction.visitWrites((key, value) -> {
-            buffer.putInt(key.length).putInt(value == null ? DELETION_LENGTH : value.length).put(key);
+            buffer.putInt(key.length)
+                    .putInt(value == null ? DELETION_LENGTH : value.length)
+                    .put(key);
             if (value != null) {
                 buffer.put(value);
             }
@@ -45,7 +47,8 @@ final class WriteSetCodec {
 
     static int extendChecksum(int previousChecksum, byte[] writes) {
         CRC32C checksum = new CRC32C();
-        checksum.update(ByteBuffer.allocate(HEADER_SIZE_BYTES).putInt(previousChecksum).array());
+        checksum.update(
+                ByteBuffer.allocate(HEADER_SIZE_BYTES).putInt(previousChecksum).array());
         checksum.update(writes);
         return (int) checksum.getValue();
     }

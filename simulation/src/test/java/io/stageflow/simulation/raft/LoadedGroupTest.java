@@ -1,0 +1,156 @@
+package io.stageflow.simulation.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.cluster.io.KeyValueStore;
+import io.stageflow.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** On loaded nodes, followers store the leader's writes, and one of them gets its entries in batches. */
+class LoadedGroupTest {
+    private static final int GROUP_ID = 0;
+    private static final byte[] LAST_SEQUENCE_KEY = {0, 0, 0, GROUP_ID, 0};
+    private static final int OPERATION_COUNT = 160;
+    private static final Duration OPERATION_INTERVAL = Duration.ofMillis(50);
+
+    private RaftCluster cluster = startCluster(1);
+    private long lastOperationId;
+
+    private static RaftCluster startCluster(int coreCount) {
+        RaftCluster cluster =
+                new RaftCluster(1, 3, machine -> machine.setCoreCount(coreCount), /* hasChecksums= */ true);
+        cluster.waitUntilHealthy();
+        cluster.simulation.advanceTime(Duration.ofSeconds(15));
+        return cluster;
+    }
+
+    @ParameterizedTest(name = "coreCount={0}")
+    @ValueSource(ints = {1, 4})
+    void followersExecuteOneEntryInSixteen(int coreCount) {
+        cluster = startCluster(coreCount);
+        replicateOperations(OPERATION_COUNT);
+        assertThat(cluster.sumMetric("raft_copied_entries")).isZero();
+
+        loadNodes();
+        double copiedCount = cluster.sumMetric("raft_copied_entries");
+        replicateOperations(OPERATION_COUNT);
+        cluster.simulation.advanceTime(Duration.ofSeconds(2));
+
+        assertThat(cluster.sumMetric("raft_copied_entries") - copiedCount).isEqualTo(2 * OPERATION_COUNT * 15 / 16);
+        assertThat(cluster.nodes.listRunningNodes().stream()
+                        .flatMap(node -> node.groups().listReplicaStatuses().stream()))
+                .allMatch(status -> status.divergentNodeIds().isEmpty());
+        assertThat(cluster.listStates(GROUP_ID))
+                .allMatch(state -> SequenceStateMachine.findSequence(state, lastOperationId) == lastOperationId);
+    }
+
+    @Test
+    void batchesSaveAlmostAThirdOfTheSyncs() {
+        loadNodes();
+        double syncCount = cluster.sumMetric("raft_wal_syncs");
+
+        replicateOperations(OPERATION_COUNT);
+
+        assertThat(cluster.sumMetric("raft_wal_syncs") - syncCount).isLessThan(2.15 * OPERATION_COUNT);
+    }
+
+    @ParameterizedTest(name = "offsetFromLeader={0}")
+    @ValueSource(ints = {0, 1, 2})
+    void stalledDiskOfAnyMemberDelaysCommitsByMilliseconds(int offsetFromLeader) {
+        loadNodes();
+        replicateOperations(10);
+
+        getMember(offsetFromLeader).setDiskStalled(true);
+
+        assertThat(replicateOperations(20)).isLessThan(Duration.ofMillis(50));
+    }
+
+    /** One of the two followers lacks committed entries, and the other must win the election. */
+    @ParameterizedTest(name = "operationCount={0}")
+    @ValueSource(ints = {7, 14})
+    void operationsOutlastTheLeadersDisk(int operationCount) {
+        loadNodes();
+        replicateOperations(operationCount);
+
+        getMember(0).wipeStorage();
+        cluster.nodes.startNodes();
+
+        assertThat(replicateOperations(1)).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void followerWithOtherStateIsFound() {
+        loadNodes();
+        SimulatedMachine<RaftCluster.Node> follower = getMember(1);
+        byte[] entryKey = {0, 0, 0, GROUP_ID, 0, 0, 0, 0, 0, 0, 0, 0, 0};
+        // The follower takes all later operations for duplicates, if it executes them.
+        for (long id = lastOperationId + 1; id <= lastOperationId + 20; id++) {
+            entryKey[entryKey.length - 1] = (byte) id;
+            overwriteEntry(follower, entryKey.clone(), id);
+        }
+
+        replicateOperations(20);
+        cluster.simulation.advanceTime(Duration.ofSeconds(3));
+
+        assertThat(follower.getNode().groups().getLocalState(GROUP_ID)).isNull();
+    }
+
+    @Test
+    void leaderThatHasDivergedIsOutvoted() {
+        SimulatedMachine<RaftCluster.Node> leader = getMember(0);
+        overwriteEntry(leader, LAST_SEQUENCE_KEY, 100);
+        replicateOperation();
+        cluster.treatNodesAsLoaded();
+        for (int count = 0; count < 100; count++) {
+            replicateOperation();
+            cluster.simulation.advanceTime(OPERATION_INTERVAL);
+        }
+
+        assertThat(leader.getNode().groups().getLocalState(GROUP_ID)).isNull();
+        assertThat(replicateOperation()).isEqualTo(lastOperationId);
+    }
+
+    private void loadNodes() {
+        cluster.treatNodesAsLoaded();
+        replicateOperations(10);
+        cluster.simulation.advanceTime(Duration.ofSeconds(2));
+    }
+
+    private SimulatedMachine<RaftCluster.Node> getMember(int offsetFromLeader) {
+        return cluster.nodes.getMachine(
+                (cluster.nodes.getNode(0).groups().getLeaderHint(GROUP_ID) + offsetFromLeader) % 3);
+    }
+
+    private static void overwriteEntry(SimulatedMachine<RaftCluster.Node> machine, byte[] entryKey, long number) {
+        machine.getNode()
+                .environment()
+                .getKeyValueStore()
+                .write(List.of(
+                        new KeyValueStore.Mutation(entryKey, SequenceStateMachine.encodeNumber(number, Long.BYTES))));
+    }
+
+    /** Returns the longest latency. */
+    private Duration replicateOperations(int operationCount) {
+        return Duration.ofNanos(IntStream.range(0, operationCount)
+                .mapToLong(_ -> {
+                    long startNanos = cluster.simulation.getNanoTime();
+                    assertThat(replicateOperation()).isEqualTo(lastOperationId);
+                    long latencyNanos = cluster.simulation.getNanoTime() - startNanos;
+                    cluster.simulation.advanceTime(OPERATION_INTERVAL);
+                    return latencyNanos;
+                })
+                .max()
+                .orElseThrow());
+    }
+
+    private long replicateOperation() {
+        byte[] operation = SequenceStateMachine.encodeNumber(++lastOperationId, Long.BYTES);
+        return SequenceStateMachine.decodeNumber(cluster.simulation.awaitResult(
+                cluster.nodes.getNode(0).groups().replicate(GROUP_ID, operation, Duration.ofSeconds(10))));
+    }
+}
