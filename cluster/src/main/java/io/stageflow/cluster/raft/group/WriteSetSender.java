@@ -34,11 +34,14 @@ final class WriteSetSender {
         this.isEnabled = context.environment.isEnabled(Mechanism.COPIED_WRITES);
     }
 
-    /** A slow follower gets no writes, because commits may wait while it receives them. */
+    /** A starved follower gets no writes, because its backlog outlasts them. */
     void selectReceivers(List<Integer> followerIds) {
         queuesByFollowerId.keySet().retainAll(followerIds);
         for (int followerId : followerIds) {
-            if (isEnabled && context.health.isLoaded(followerId) && !context.health.isAvoided(followerId)) {
+            if (isEnabled
+                    && context.health.isLoaded(followerId)
+                    && !context.health.isStarved(followerId)
+                    && !context.health.isSuspected(followerId)) {
                 queuesByFollowerId.computeIfAbsent(followerId, _ -> new WriteSetQueue(context));
             } else {
                 queuesByFollowerId.remove(followerId);
