@@ -200,7 +200,7 @@ public final class Rpc implements Transport.Receiver {
     @Override
     public void onFrame(int senderNodeId, Transport.Frame frame) {
         try {
-            RpcHeader header = RpcHeader.parseFrom(frame.header());
+            RpcHeader header = RpcHeaderCodec.decodeHeader(frame.header());
             if (header.getMethodId() != 0) {
                 receiveRequest(senderNodeId, header, frame.attachments());
             } else if (header.hasError()) {
@@ -240,13 +240,11 @@ public final class Rpc implements Transport.Receiver {
             eventLoop.execute(() -> dispatchRequest(nodeId, method.id(), requestId, request));
             return true;
         }
-        return sendPacket(
-                nodeId, RpcHeader.newBuilder().setMethodId(method.id()).setRequestId(requestId), request);
+        return sendPacket(nodeId, method.id(), requestId, request);
     }
 
-    private boolean sendPacket(int nodeId, RpcHeader.Builder header, Packet<?> packet) {
-        byte[] encodedHeader =
-                header.setMessage(packet.message().toByteString()).build().toByteArray();
+    private boolean sendPacket(int nodeId, int methodId, long requestId, Packet<?> packet) {
+        byte[] encodedHeader = RpcHeaderCodec.encodeHeader(methodId, requestId, packet.message());
         return environment.getTransport().send(nodeId, new Transport.Frame(encodedHeader, packet.attachments()));
     }
 
@@ -290,8 +288,7 @@ public final class Rpc implements Transport.Receiver {
                 } else if (senderNodeId == environment.getNodeId()) {
                     completeCall(requestId, response);
                 } else if (requestId != 0) {
-                    boolean isSent =
-                            sendPacket(senderNodeId, RpcHeader.newBuilder().setRequestId(requestId), response);
+                    boolean isSent = sendPacket(senderNodeId, /* methodId= */ 0, requestId, response);
                     if (!isSent && registration.method().isReadOnly() && mayReportDrops.getAsBoolean()) {
                         reportDroppedResponse(senderNodeId, requestId, RETRY_DELAY_NANOS);
                     }

@@ -1,0 +1,39 @@
+package io.stageflow.cluster.rpc;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import io.stageflow.cluster.rpc.proto.RpcHeader;
+import java.io.IOException;
+
+/** Encodes and decodes an {@link RpcHeader} without a copy of the message inside it. */
+final class RpcHeaderCodec {
+    private RpcHeaderCodec() {}
+
+    static byte[] encodeHeader(int methodId, long requestId, MessageLite message) {
+        RpcHeader ids = RpcHeader.newBuilder()
+                .setMethodId(methodId)
+                .setRequestId(requestId)
+                .build();
+        byte[] header = new byte
+                [ids.getSerializedSize()
+                        + CodedOutputStream.computeMessageSize(RpcHeader.MESSAGE_FIELD_NUMBER, message)];
+        CodedOutputStream output = CodedOutputStream.newInstance(header);
+        try {
+            ids.writeTo(output);
+            output.writeMessage(RpcHeader.MESSAGE_FIELD_NUMBER, message);
+        } catch (IOException impossible) {
+            throw new AssertionError(impossible);
+        }
+        return header;
+    }
+
+    /** The result's message refers to {@code header}. */
+    static RpcHeader decodeHeader(byte[] header) throws InvalidProtocolBufferException {
+        CodedInputStream input = UnsafeByteOperations.unsafeWrap(header).newCodedInput();
+        input.enableAliasing(true);
+        return RpcHeader.parser().parseFrom(input);
+    }
+}
