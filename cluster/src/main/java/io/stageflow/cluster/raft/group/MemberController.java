@@ -1,5 +1,6 @@
 package io.stageflow.cluster.raft.group;
 
+import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.raft.proto.GroupMembers;
 import io.stageflow.cluster.raft.proto.GroupMessage;
@@ -91,9 +92,11 @@ final class MemberController implements MemberChanges.Followers {
             return false;
         }
         GroupMembers members = state.getApplied().getMembers();
-        GroupMembers next = new MemberChanges(
-                        members, context.membership.getMap().getGroupCopyset(groupId), context.nodeId, this)
-                .planNextMembers();
+        Copyset copyset = context.membership.getMap().getGroupCopyset(groupId);
+        if (hasResponsiveCopyset(members, copyset)) {
+            return false;
+        }
+        GroupMembers next = new MemberChanges(members, copyset, context.nodeId, this).planNextMembers();
         isPromotionWaiting = members.getVoterIdsCount() == 2
                 && next.getVoterIdsCount() == 3
                 && node.getCommitIndex() < log.getLastIndex();
@@ -113,6 +116,18 @@ final class MemberController implements MemberChanges.Followers {
         var _ = node.api.replicate(MicroRaftCodec.decodeOperation(
                 RaftEntry.newBuilder().setMembers(next).build()));
         return true;
+    }
+
+    /** The normal case, in which no tick needs a plan: the voters are the copyset, and none is silent. */
+    private boolean hasResponsiveCopyset(GroupMembers members, Copyset copyset) {
+        for (int nodeId : copyset.nodeIds()) {
+            if (!members.getVoterIdsList().contains(nodeId) || getSilentTicks(nodeId) >= RESPONSIVE_TICKS) {
+                return false;
+            }
+        }
+        return members.getVoterIdsCount() == copyset.nodeIds().size()
+                && members.getLearnerIdsCount() == 0
+                && !members.getIsDemotion();
     }
 
     @Override
