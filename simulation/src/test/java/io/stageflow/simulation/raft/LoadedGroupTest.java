@@ -7,6 +7,7 @@ import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,8 +46,7 @@ class LoadedGroupTest {
         assertThat(cluster.nodes.listRunningNodes().stream()
                         .flatMap(node -> node.groups().listReplicaStatuses().stream()))
                 .allMatch(status -> status.divergentNodeIds().isEmpty());
-        assertThat(cluster.listStates(GROUP_ID))
-                .allMatch(state -> SequenceStateMachine.findSequence(state, lastOperationId) == lastOperationId);
+        assertReplicasHaveAllOperations();
     }
 
     @Test
@@ -84,20 +84,20 @@ class LoadedGroupTest {
     }
 
     @Test
-    void followerWithOtherStateIsFound() {
+    void followerWithOtherStateIsFoundAndRebuilt() {
         loadNodes();
         SimulatedMachine<RaftCluster.Node> follower = getMember(1);
         byte[] entryKey = {0, 0, 0, GROUP_ID, 0, 0, 0, 0, 0, 0, 0, 0, 0};
         // The follower takes all later operations for duplicates, if it executes them.
         for (long id = lastOperationId + 1; id <= lastOperationId + 20; id++) {
             entryKey[entryKey.length - 1] = (byte) id;
-            overwriteEntry(follower, entryKey.clone(), id);
+            overwriteEntry(follower, entryKey.clone(), -id);
         }
 
         replicateOperations(20);
-        cluster.simulation.advanceTime(Duration.ofSeconds(3));
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
 
-        assertThat(follower.getNode().groups().getLocalState(GROUP_ID)).isNull();
+        assertReplicasHaveAllOperations();
     }
 
     @Test
@@ -111,8 +111,15 @@ class LoadedGroupTest {
             cluster.simulation.advanceTime(OPERATION_INTERVAL);
         }
 
-        assertThat(leader.getNode().groups().getLocalState(GROUP_ID)).isNull();
-        assertThat(replicateOperation()).isEqualTo(lastOperationId);
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+
+        assertReplicasHaveAllOperations();
+    }
+
+    private void assertReplicasHaveAllOperations() {
+        assertThat(cluster.listStates(GROUP_ID))
+                .allSatisfy(state -> assertThat(LongStream.rangeClosed(1, lastOperationId))
+                        .allMatch(id -> SequenceStateMachine.findSequence(state, id) == id));
     }
 
     private void loadNodes() {
