@@ -56,4 +56,12 @@ public interface KeyedClient {
      * future.
      */
     CompletableFuture<Void> awaitChange(String key, byte[] query, byte[] knownResult);
+
+    /**
+     * Like {@link #awaitChange}, but it completes spuriously only after a fault or half an hour, so a long wait costs
+     * almost no CPU. A change still completes it within 30 seconds of any fault.
+     */
+    default CompletableFuture<Void> watchKey(String key, byte[] query, byte[] knownResult) {
+        return awaitChange(key, query, knownResult);
+    }
 }

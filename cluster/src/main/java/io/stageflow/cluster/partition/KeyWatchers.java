@@ -1,50 +1,64 @@
 package io.stageflow.cluster.partition;
 
-import com.google.protobuf.Empty;
 import io.stageflow.cluster.io.Futures;
-import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.ChangeWatch;
+import io.stageflow.cluster.keyed.proto.WatchIds;
 import io.stageflow.cluster.membership.Membership;
-import io.stageflow.cluster.membership.Partitioning;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
-import io.stageflow.cluster.rpc.RpcMethod;
-import io.stageflow.control.admission.FairShareLimiter;
-import io.stageflow.core.graph.KeyValueReader;
-import io.stageflow.core.graph.UnavailableException;
-import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 
-/** Long polls for changes of a key, held by a replica of its partition. Owned by the event loop. */
+/**
+ * This node's long polls for changes of keys, which {@link HeldWatches} answer. Owned by the event loop.
+ *
+ * <p>One request renews all lasting polls that another node holds, so a poll costs almost nothing while its key does
+ * not change. The answer also reveals a lost poll or response, a restart and a change of leader.
+ */
 @SuppressWarnings("UndefinedEquals") // A CompletableFuture equals only itself.
 public final class KeyWatchers {
-    private static final RpcMethod<ChangeWatch, Empty> WATCH =
-            new RpcMethod<>(80, "watch-key", ChangeWatch.parser(), Empty.parser());
-    private static final Duration POLL_DURATION = Duration.ofSeconds(20);
-    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-    private static final int WATCHER_SIZE_BYTES = 1024;
-    private static final int BASE_WATCHERS_PER_KEY = 16;
+    /** With the timeout, it is the duration of an ordinary poll, which bounds the delay of a change after a fault. */
+    private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(15);
+
+    private static final Duration RENEWAL_TIMEOUT = HeldWatches.POLL_DURATION.minus(RENEWAL_INTERVAL);
+    private static final Duration MAX_LASTING_POLL_DURATION = Duration.ofMinutes(30);
+    private static final int MAX_RENEWAL_ID_COUNT = 4096;
+
+    /** Callers with an equal subject share a poll. */
+    private record Subject(ChangeWatch watch, boolean isLasting) {}
+
+    private final class Poll {
+        final Subject subject;
+        final Set<CompletableFuture<Void>> callers = new LinkedHashSet<>();
+
+        Poll(Subject subject) {
+            this.subject = subject;
+        }
+
+        /** Has no effect after the first call. */
+        void wakeCallers() {
+            if (pollsBySubject.remove(subject, this)) {
+                callers.forEach(caller -> caller.complete(null));
+            }
+        }
+    }
 
     private final NodeEnvironment environment;
     private final Rpc rpc;
-    private final Membership membership;
     private final RaftGroups groups;
-    private final KeyedStateMachine stateMachine;
-    private final FairShareLimiter<String> watcherShares;
-    private final Map<String, Set<CompletableFuture<Packet<Empty>>>> watchersByKey = new HashMap<>();
+    private final Map<Subject, Poll> pollsBySubject = new HashMap<>();
 
-    /** This node's outstanding polls. Callers with an equal watch share one. */
-    private final Map<ChangeWatch, Set<CompletableFuture<Void>>> callersByWatch = new HashMap<>();
-
-    private Partitioning partitioning;
+    /** By holder and watch id. A holder has an entry while its next renewal is scheduled. */
+    private final Map<Integer, Map<Long, Poll>> lastingPollsByNodeId = new HashMap<>();
 
     public KeyWatchers(
             NodeEnvironment environment,
@@ -54,92 +68,88 @@ public final class KeyWatchers {
             KeyedStateMachine stateMachine) {
         this.environment = environment;
         this.rpc = rpc;
-        this.membership = membership;
         this.groups = groups;
-        this.stateMachine = stateMachine;
-        long maxWatcherCount = MemoryShare.APPLICATION.getBytes(environment) / WATCHER_SIZE_BYTES;
-        watcherShares = new FairShareLimiter<>(maxWatcherCount, BASE_WATCHERS_PER_KEY, maxWatcherCount / 2);
-        stateMachine.setChangeListener(this::notifyWatchers);
-        partitioning = membership.getMap().partitioning();
-        membership.addMapListener(map -> notifyMovedKeys(map.partitioning()));
-        rpc.registerHandler(WATCH, (_, request) -> addWatcher(request.message()));
+        var _ = new HeldWatches(environment, rpc, membership, groups, stateMachine);
     }
 
     /** Completes {@code caller} after a change, unless it was cancelled before. */
-    void awaitChange(int partitionId, ChangeWatch watch, CompletableFuture<Void> caller) {
-        boolean isPolling = callersByWatch.containsKey(watch);
-        Set<CompletableFuture<Void>> callers = callersByWatch.computeIfAbsent(watch, _ -> new LinkedHashSet<>());
-        callers.add(caller);
+    void awaitChange(int partitionId, ChangeWatch watch, boolean isLasting, CompletableFuture<Void> caller) {
+        Poll poll = pollsBySubject.computeIfAbsent(
+                new Subject(watch, isLasting), subject -> startPoll(groups.selectReachableMember(partitionId), subject));
+        poll.callers.add(caller);
         caller.whenComplete((_, cancellation) -> {
             if (cancellation != null) {
-                environment.getEventLoop().execute(() -> callers.remove(caller));
-            }
-        });
-        if (!isPolling) {
-            Runnable wakeCallers = () -> {
-                callersByWatch.remove(watch);
-                callers.forEach(future -> future.complete(null));
-            };
-            Futures.handleResult(
-                    environment,
-                    rpc.call(
-                            groups.selectReachableMember(partitionId),
-                            WATCH,
-                            Packet.of(watch),
-                            POLL_DURATION.plus(RETRY_DELAY)),
-                    _ -> wakeCallers.run(),
-                    _ -> environment.getEventLoop().schedule(RETRY_DELAY.toNanos(), wakeCallers));
-        }
-    }
-
-    private CompletableFuture<Packet<Empty>> addWatcher(ChangeWatch watch) {
-        String key = watch.getQuery().getKey();
-        int partitionId = membership.getMap().findPartitionId(key);
-        KeyValueReader state = groups.getLocalState(partitionId);
-        if (state == null) {
-            throw new UnavailableException("this node has no replica of partitionId=" + partitionId);
-        }
-        byte[] result = stateMachine.runStageQuery(state, watch.getQuery());
-        FairShareLimiter<String>.Lease lease = watcherShares.tryAcquire(key, 1);
-        if (lease == null) {
-            throw new UnavailableException(
-                    "the key has used its share of watcherCount=" + watcherShares.getUsedAmount());
-        }
-        CompletableFuture<Packet<Empty>> watcher = new CompletableFuture<>();
-        // A replica that lags would otherwise make its caller poll without a pause.
-        boolean isUnchanged = Arrays.equals(result, watch.getKnownResult().toByteArray());
-        Duration delay = isUnchanged ? POLL_DURATION : groups.isLocalLeader(partitionId) ? Duration.ZERO : RETRY_DELAY;
-        EventLoop.Timer timer = environment.getEventLoop().schedule(delay.toNanos(), () -> wakeWatcher(watcher));
-        Set<CompletableFuture<Packet<Empty>>> watchers = watchersByKey.computeIfAbsent(key, _ -> new LinkedHashSet<>());
-        watchers.add(watcher);
-        return watcher.whenComplete((_, _) -> {
-            timer.cancel();
-            lease.close();
-            watchers.remove(watcher);
-            if (watchers.isEmpty()) {
-                watchersByKey.remove(key);
+                environment.getEventLoop().execute(() -> poll.callers.remove(caller));
             }
         });
     }
 
-    private void notifyMovedKeys(Partitioning newPartitioning) {
-        if (!newPartitioning.equals(partitioning)) {
-            watchersByKey.keySet().stream()
-                    .filter(key -> newPartitioning.findPartitionId(key) != partitioning.findPartitionId(key))
-                    .forEach(this::notifyWatchers);
-            partitioning = newPartitioning;
+    private Poll startPoll(int holderId, Subject subject) {
+        Poll poll = new Poll(subject);
+        if (!subject.isLasting()) {
+            sendWatch(holderId, subject.watch(), HeldWatches.POLL_DURATION, poll::wakeCallers);
+            return poll;
         }
+        long watchId = environment.getRandom().nextLong();
+        Map<Long, Poll> polls = lastingPollsByNodeId.computeIfAbsent(holderId, _ -> {
+            Map<Long, Poll> newPolls = new LinkedHashMap<>();
+            scheduleRenewal(holderId, newPolls);
+            return newPolls;
+        });
+        polls.put(watchId, poll);
+        sendWatch(holderId, subject.watch().toBuilder().setWatchId(watchId).build(), MAX_LASTING_POLL_DURATION, () -> {
+            polls.remove(watchId);
+            poll.wakeCallers();
+        });
+        return poll;
     }
 
-    private void notifyWatchers(String key) {
-        if (!watchersByKey.isEmpty()) {
-            watchersByKey
-                    .getOrDefault(key, Set.of())
-                    .forEach(watcher -> environment.getEventLoop().execute(() -> wakeWatcher(watcher)));
-        }
+    private void sendWatch(int holderId, ChangeWatch watch, Duration maxDuration, Runnable onEnd) {
+        Futures.handleResult(
+                environment,
+                rpc.call(holderId, HeldWatches.WATCH, Packet.of(watch), maxDuration.plus(HeldWatches.RETRY_DELAY)),
+                _ -> onEnd.run(),
+                _ -> environment.getEventLoop().schedule(HeldWatches.RETRY_DELAY.toNanos(), onEnd));
     }
 
-    private static void wakeWatcher(CompletableFuture<Packet<Empty>> watcher) {
-        watcher.complete(Packet.of(Empty.getDefaultInstance()));
+    private void scheduleRenewal(int holderId, Map<Long, Poll> polls) {
+        environment.getEventLoop().schedule(RENEWAL_INTERVAL.toNanos(), () -> {
+            endPolls(
+                    polls,
+                    polls.entrySet().stream()
+                            .filter(entry -> entry.getValue().callers.isEmpty())
+                            .map(Map.Entry::getKey)
+                            .toList());
+            if (polls.isEmpty()) {
+                lastingPollsByNodeId.remove(holderId);
+            } else {
+                polls.keySet().stream()
+                        .gather(Gatherers.windowFixed(MAX_RENEWAL_ID_COUNT))
+                        .forEach(watchIds -> renewPolls(holderId, polls, watchIds));
+                scheduleRenewal(holderId, polls);
+            }
+        });
+    }
+
+    private void renewPolls(int holderId, Map<Long, Poll> polls, List<Long> watchIds) {
+        Futures.handleResult(
+                environment,
+                rpc.call(
+                        holderId,
+                        HeldWatches.RENEW,
+                        Packet.of(WatchIds.newBuilder().addAllWatchIds(watchIds).build()),
+                        RENEWAL_TIMEOUT),
+                response -> endPolls(polls, response.message().getWatchIdsList()),
+                _ -> endPolls(polls, watchIds));
+    }
+
+    /** The holder ends its side for lack of renewals. */
+    private static void endPolls(Map<Long, Poll> polls, List<Long> watchIds) {
+        for (long watchId : watchIds) {
+            Poll poll = polls.remove(watchId);
+            if (poll != null) {
+                poll.wakeCallers();
+            }
+        }
     }
 }

@@ -173,13 +173,22 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
 
     @Override
     public CompletableFuture<Void> awaitChange(String key, byte[] query, byte[] knownResult) {
+        return startWatch(key, query, knownResult, /* isLasting= */ false);
+    }
+
+    @Override
+    public CompletableFuture<Void> watchKey(String key, byte[] query, byte[] knownResult) {
+        return startWatch(key, query, knownResult, /* isLasting= */ true);
+    }
+
+    private CompletableFuture<Void> startWatch(String key, byte[] query, byte[] knownResult, boolean isLasting) {
         Graph.checkKey(key);
         ChangeWatch watch = ChangeWatch.newBuilder()
                 .setQuery(createQuery(key, query))
                 .setKnownResult(ByteString.copyFrom(knownResult))
                 .build();
         CompletableFuture<Void> changed = new CompletableFuture<>();
-        eventLoop.execute(() -> watchers.awaitChange(membership.getMap().findPartitionId(key), watch, changed));
+        eventLoop.execute(() -> watchers.awaitChange(membership.getMap().findPartitionId(key), watch, isLasting, changed));
         return changed;
     }
 

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * A session's login as a lease, which a virtual thread renews with the directory. The session is terminated when the
+ * A session's login as a lease, which a timer renews with the directory. The session is terminated when the
  * credentials no longer open the same mailbox, or when the lease expires during an outage. Thread-safe.
  */
 final class ActiveLogin implements AutoCloseable {
@@ -24,8 +24,8 @@ final class ActiveLogin implements AutoCloseable {
     private final Function<Account, CompletableFuture<Optional<Account>>> confirmation;
     private final Consumer<String> sessionTerminator;
     private final long leaseNanos;
-    private final Thread renewalThread;
-    private final Future<?> firstRenewal;
+    private final ScheduledExecutorService scheduler;
+    private volatile Future<?> nextRenewal = CompletableFuture.completedFuture(null);
     private volatile boolean isClosed;
     private volatile Account account;
 
@@ -39,13 +39,10 @@ final class ActiveLogin implements AutoCloseable {
         this.leaseNanos = leaseDuration.toNanos();
         this.confirmation = confirmation;
         this.sessionTerminator = sessionTerminator;
-        long expiryNanos = System.nanoTime() + leaseNanos;
-        this.renewalThread = Thread.ofVirtual().name("imap-login").unstarted(() -> renewLease(expiryNanos));
+        this.scheduler = scheduler;
         // Most sessions end earlier. Those that reconnected together must not query the directory together.
-        this.firstRenewal = scheduler.schedule(
-                renewalThread::start,
-                ThreadLocalRandom.current().nextLong(leaseNanos / 10, leaseNanos / 2),
-                TimeUnit.NANOSECONDS);
+        scheduleRenewal(
+                ThreadLocalRandom.current().nextLong(leaseNanos / 10, leaseNanos / 2), System.nanoTime() + leaseNanos);
     }
 
     /** Returns the account with its latest quota. */
@@ -56,37 +53,43 @@ final class ActiveLogin implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
-        firstRenewal.cancel(false);
-        renewalThread.interrupt();
+        nextRenewal.cancel(false);
+    }
+
+    private void scheduleRenewal(long delayNanos, long expiryNanos) {
+        nextRenewal = scheduler.schedule(
+                () -> renewLease(expiryNanos), AlignedTimers.alignDelay(delayNanos), TimeUnit.NANOSECONDS);
     }
 
     private void renewLease(long expiryNanos) {
-        try {
-            while (!isClosed) {
-                long delayNanos = leaseNanos / 2;
-                long startNanos = System.nanoTime();
-                try {
-                    Optional<Account> confirmed = confirmation
-                            .apply(account)
-                            .get(expiryNanos - startNanos, TimeUnit.NANOSECONDS)
-                            .filter(current -> current.mailbox().equals(account.mailbox()));
-                    if (confirmed.isEmpty()) {
-                        sessionTerminator.accept("The account or its password has changed");
+        if (isClosed) {
+            return;
+        }
+        long startNanos = System.nanoTime();
+        var _ = CompletableFuture.completedFuture(account)
+                .thenCompose(confirmation)
+                .orTimeout(expiryNanos - startNanos, TimeUnit.NANOSECONDS)
+                .whenComplete((answer, failure) -> {
+                    if (isClosed) {
                         return;
                     }
-                    account = confirmed.get();
-                    expiryNanos = startNanos + leaseNanos;
-                } catch (ExecutionException | TimeoutException _) {
-                    delayNanos = leaseNanos / 10;
-                }
-                if (System.nanoTime() - expiryNanos >= 0) {
-                    sessionTerminator.accept("[UNAVAILABLE] The user directory cannot confirm the login");
-                    return;
-                }
-                TimeUnit.NANOSECONDS.sleep(Math.min(delayNanos, expiryNanos - System.nanoTime()));
-            }
-        } catch (InterruptedException _) {
-            // The session has ended.
+                    if (failure != null) {
+                        continueLease(leaseNanos / 10, expiryNanos);
+                    } else if (answer.isPresent() && answer.get().mailbox().equals(account.mailbox())) {
+                        account = answer.get();
+                        continueLease(leaseNanos / 2, startNanos + leaseNanos);
+                    } else {
+                        sessionTerminator.accept("The account or its password has changed");
+                    }
+                });
+    }
+
+    private void continueLease(long delayNanos, long expiryNanos) {
+        long remainingNanos = expiryNanos - System.nanoTime();
+        if (remainingNanos > 0) {
+            scheduleRenewal(Math.min(delayNanos, remainingNanos), expiryNanos);
+        } else {
+            sessionTerminator.accept("[UNAVAILABLE] The user directory cannot confirm the login");
         }
     }
 }

@@ -69,6 +69,8 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** Owned by the event loop. */
     private Future<?> deadlineTimer = CompletableFuture.completedFuture(null);
 
+    private long timerDueNanos;
+
     ImapConnection(SocketChannel channel, InetAddress clientAddress, ImapResources resources, ConnectionLease lease) {
         this.clientAddress = clientAddress;
         this.channel = channel;
@@ -210,8 +212,9 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         deadlineNanos = System.nanoTime() + timeout.toNanos();
     }
 
-    /** Returns true when input is available, or false when {@code interruption} has completed. */
-    boolean awaitInput(CompletableFuture<?> interruption) throws IOException {
+    /** Returns true when input is available, or false after {@code interruption} or {@code timeoutNanos}. */
+    boolean awaitInput(CompletableFuture<?> interruption, long timeoutNanos) throws IOException {
+        long startNanos = System.nanoTime();
         interruption.whenComplete((_, _) -> events.release());
         while (!input.hasRemaining()) {
             events.drainPermits();
@@ -226,12 +229,16 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 flushOutput();
                 throw new EOFException("The connection was closed");
             }
+            long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
             if (interruption.isDone()) {
                 flushOutput();
                 break;
             }
+            if (remainingNanos <= 0) {
+                break;
+            }
             input = ByteBuffer.allocate(0);
-            flushAndAwaitEvent();
+            flushAndAwaitEvent(remainingNanos);
         }
         memory.resumeContent();
         return input.hasRemaining();
@@ -342,13 +349,13 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private void fillInput() throws IOException {
         checkNotTerminated();
         if (!input.hasRemaining()) {
-            awaitInput(new CompletableFuture<>());
+            awaitInput(new CompletableFuture<>(), Long.MAX_VALUE);
         }
     }
 
     /** One task of the event loop writes, reads and sets the timer, so a command parks this thread only once. */
-    private void flushAndAwaitEvent() throws IOException {
-        long remainingNanos = deadlineNanos - System.nanoTime();
+    private void flushAndAwaitEvent(long timeoutNanos) throws IOException {
+        long remainingNanos = Math.min(timeoutNanos, deadlineNanos - System.nanoTime());
         if (remainingNanos <= 0) {
             throw new IOException("The idle timeout expired");
         }
@@ -358,9 +365,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
             resources.admission.load.recordHandOff(System.nanoTime() - flushNanos);
             // A read after the end of the input would close the channel before the last responses.
             if (isWritten && !isInputClosed) {
-                deadlineTimer.cancel(false);
-                deadlineTimer =
-                        channel.eventLoop().schedule(() -> events.release(), remainingNanos, TimeUnit.NANOSECONDS);
+                wakeSessionBy(flushNanos + remainingNanos);
                 channel.read();
             } else {
                 events.release();
@@ -378,5 +383,15 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         writer.finishFlush(flush);
         TimeSlice.startSlice();
+    }
+
+    /** Keeps an earlier timer, so that most commands set none. Runs on the event loop. */
+    private void wakeSessionBy(long dueNanos) {
+        if (deadlineTimer.isDone() || dueNanos - timerDueNanos < 0) {
+            deadlineTimer.cancel(false);
+            timerDueNanos = dueNanos;
+            deadlineTimer =
+                    channel.eventLoop().schedule(() -> events.release(), dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.stageflow.mail.imap;
 
+import java.util.function.LongSupplier;
 import io.netty.handler.ssl.SslContext;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.UserDirectory;
@@ -317,32 +318,36 @@ final class ImapSession implements Runnable {
     private void runIdle() throws IOException {
         requireAccount();
         connection.writeLine("+ Idling");
-        CompletableFuture<?> change = new CompletableFuture<>();
-        long keepaliveNanos = connection.resources.nanoClock.getAsLong();
+        CompletableFuture<?> change = CompletableFuture.completedFuture(null);
+        LongSupplier nanoClock = connection.resources.nanoClock;
+        long keepaliveNanos = nanoClock.getAsLong() + AlignedTimers.alignDelay(KEEPALIVE_INTERVAL.toNanos());
         try {
             do {
-                change = new CompletableFuture<>();
-                if (!synchronizeIfAvailable(true)) {
-                    change.orTimeout(IDLE_RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
-                } else if (selected != null) {
-                    change = selected.client.awaitChange(selected.folderId, selected.state);
-                } else {
-                    change.orTimeout(KEEPALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS);
+                if (change.isDone()) {
+                    change = watchSelection();
+                    updateViewLease();
                 }
-                // The wait for a change ends at least every 30 s.
-                long nowNanos = connection.resources.nanoClock.getAsLong();
-                if (nowNanos - keepaliveNanos >= KEEPALIVE_INTERVAL.toNanos()) {
-                    keepaliveNanos = nowNanos;
+                if (nanoClock.getAsLong() - keepaliveNanos >= 0) {
+                    keepaliveNanos = nanoClock.getAsLong() + AlignedTimers.alignDelay(KEEPALIVE_INTERVAL.toNanos());
                     connection.writeLine("* OK Still idling");
                 }
-                updateViewLease();
-            } while (!connection.awaitInput(change));
+            } while (!connection.awaitInput(change, keepaliveNanos - nanoClock.getAsLong()));
         } finally {
             change.cancel(false);
         }
         if (!connection.readLine(ImapConnection.MAX_COMMAND_BYTES).strip().equalsIgnoreCase("DONE")) {
             throw ImapException.createBad("Expected DONE");
         }
+    }
+
+    /** Reports the changes of the selected folder. The result completes when it may have further ones. */
+    private CompletableFuture<?> watchSelection() throws IOException {
+        if (!synchronizeIfAvailable(true)) {
+            return new CompletableFuture<>().orTimeout(IDLE_RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+        }
+        return selected == null
+                ? new CompletableFuture<>()
+                : selected.client.awaitChange(selected.folderId, selected.state);
     }
 
     private void synchronizeSelected(boolean mayExpunge) throws IOException {

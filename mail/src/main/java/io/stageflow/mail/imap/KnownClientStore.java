@@ -56,8 +56,16 @@ public final class KnownClientStore implements LoginThrottle.KnownClients {
         }
     }
 
-    /** Puts the hash first, so that the client with the oldest login is evicted. */
+    /**
+     * Puts the hash first, so that the client with the oldest login is evicted. One in the first half keeps its index,
+     * or each login of two alternating devices would be a replicated write.
+     */
     private static ByteString addHash(ByteString hashes, long combinedKey) {
+        if (streamHashes(hashes)
+                .limit(LoginLimits.MAX_KNOWN_CLIENT_COUNT / 2)
+                .anyMatch(hash -> hash == Long.hashCode(combinedKey))) {
+            return hashes;
+        }
         ByteBuffer buffer = ByteBuffer.allocate(LoginLimits.MAX_KNOWN_CLIENT_COUNT * Integer.BYTES);
         IntStream.concat(IntStream.of(Long.hashCode(combinedKey)), streamHashes(hashes))
                 .distinct()

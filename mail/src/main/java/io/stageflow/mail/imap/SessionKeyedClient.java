@@ -33,6 +33,11 @@ record SessionKeyedClient(KeyedClient delegate, ImapConnection connection) imple
         return delegate.awaitChange(key, query, knownResult);
     }
 
+    @Override
+    public CompletableFuture<Void> watchKey(String key, byte[] query, byte[] knownResult) {
+        return delegate.watchKey(key, query, knownResult);
+    }
+
     private CompletableFuture<byte[]> awaitReply(CompletableFuture<byte[]> reply) {
         connection.resources.admission.load.recordOperation();
         connection.awaitMailbox(reply);

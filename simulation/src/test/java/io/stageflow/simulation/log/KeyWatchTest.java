@@ -1,5 +1,7 @@
 package io.stageflow.simulation.log;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.KeyedClient;
@@ -10,6 +12,58 @@ import org.junit.jupiter.api.Test;
 
 class KeyWatchTest {
     private static final byte[] QUERY = {};
+
+    enum Fault {
+        NONE,
+        LOST_RESPONSE,
+        ISOLATED_LEADER,
+        RESTARTED_LEADER,
+        PAUSED_LEADER
+    }
+
+    @ParameterizedTest
+    @EnumSource(Fault.class)
+    void lastingWatchEndsOnlyAtAChangeAndSurvivesFaults(Fault fault) {
+        LogCluster cluster = new LogCluster(1, 3);
+        String key = cluster.findKey(0);
+        cluster.queryKey(key);
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+        int leaderId = cluster.listMemberIds(key).getFirst();
+        int clientId = (leaderId + 1) % 3;
+        cluster.clientNodeId = clientId;
+        KeyedClient client = cluster.machines.getNode(clientId).getKeyedClient();
+        CompletableFuture<Void> watch = client.watchKey(key, QUERY, cluster.runCall(_ -> client.runQuery(key, QUERY)));
+        cluster.simulation.advanceTime(Duration.ofSeconds(121));
+        assertThat(watch).isNotDone();
+
+        switch (fault) {
+            case NONE -> {}
+            case LOST_RESPONSE -> cluster.machines.getNetwork().setLinkBlocked(leaderId, clientId, true);
+            case ISOLATED_LEADER -> cluster.machines.getNetwork().setNodeIsolated(leaderId, true);
+            case PAUSED_LEADER -> cluster.machines.getMachine(leaderId).pause();
+            case RESTARTED_LEADER -> {
+                cluster.machines.getMachine(leaderId).cutPower();
+                cluster.machines.getMachine(leaderId).start();
+            }
+        }
+        cluster.sendRequests((leaderId + 2) % 3, List.of(key), 1, 100);
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+        if (fault == Fault.LOST_RESPONSE) {
+            cluster.machines.getNetwork().clearFaults();
+        }
+        cluster.simulation.advanceTime(Duration.ofSeconds(fault == Fault.NONE ? 0 : 19));
+        assertThat(watch).isCompleted();
+    }
+
+    @Test
+    void lastingWatchOfAChangedKeyEndsAtOnce() {
+        LogCluster cluster = new LogCluster(1, 3);
+        String key = cluster.findKey(0);
+        cluster.queryKey(key);
+        CompletableFuture<Void> watch = cluster.machines.getNode(0).getKeyedClient().watchKey(key, QUERY, new byte[] {1});
+        cluster.simulation.advanceTime(Duration.ofMillis(100));
+        assertThat(watch).isCompleted();
+    }
 
     @Test
     void cancelledWatchesDoNotUseUpTheWatcherLimit() {

@@ -225,7 +225,7 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
 
     /** Completes when the folder's state may differ from {@code knownState}. */
     public CompletableFuture<Void> awaitChange(int folderId, FolderState knownState) {
-        return keyedClient.awaitChange(
+        return keyedClient.watchKey(
                 mailbox,
                 StateQuery.newBuilder()
                         .setFolderId(folderId)
