@@ -354,8 +354,8 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** One task of the event loop writes, reads and sets the timer, so a command parks this thread only once. */
-    private void flushAndAwaitEvent(long timeoutNanos) throws IOException {
-        long remainingNanos = Math.min(timeoutNanos, deadlineNanos - System.nanoTime());
+    private void flushAndAwaitEvent(long maxWaitNanos) throws IOException {
+        long remainingNanos = Math.min(maxWaitNanos, deadlineNanos - System.nanoTime());
         if (remainingNanos <= 0) {
             throw new IOException("The idle timeout expired");
         }
@@ -390,8 +390,8 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (deadlineTimer.isDone() || dueNanos - timerDueNanos < 0) {
             deadlineTimer.cancel(false);
             timerDueNanos = dueNanos;
-            deadlineTimer =
-                    channel.eventLoop().schedule(() -> events.release(), dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            deadlineTimer = channel.eventLoop()
+                    .schedule(() -> events.release(), dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
     }
 }
