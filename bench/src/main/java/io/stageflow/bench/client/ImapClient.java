@@ -31,6 +31,7 @@ public final class ImapClient implements Closeable {
 
     private final LineSocket socket;
     private boolean isAuthenticated;
+    private String capabilityResponse = "";
     private LongConsumer completionListener = _ -> {};
 
     public ImapClient() {
@@ -57,6 +58,7 @@ public final class ImapClient implements Closeable {
         if (!greeting.startsWith("* OK")) {
             throw new IOException("Unexpected greeting=" + greeting);
         }
+        capabilityResponse = greeting;
         if (usesTls) {
             runCommands(List.of("STARTTLS"), (_, _) -> {});
             socket.startTls();
@@ -67,6 +69,11 @@ public final class ImapClient implements Closeable {
         String login = "LOGIN \"" + address + "\" \"" + password + "\"";
         runCommands(isAuthenticated ? List.of("UNAUTHENTICATE", login) : List.of(login), (_, _) -> {});
         isAuthenticated = true;
+    }
+
+    /** Whether the greeting, or the response to the login, has listed {@code name}. */
+    public boolean hasCapability(String name) {
+        return List.of(capabilityResponse.split("[ \\]]", -1)).contains(name);
     }
 
     /** Selects {@code folder} and returns its message count. */
@@ -193,6 +200,8 @@ public final class ImapClient implements Closeable {
                 responses.add(line);
             } else if (!line.startsWith("t" + completedCount++ + " OK")) {
                 throw new IOException("An IMAP command failed: " + line);
+            } else if (line.contains("[CAPABILITY ")) {
+                capabilityResponse = line;
             }
         }
         return responses;

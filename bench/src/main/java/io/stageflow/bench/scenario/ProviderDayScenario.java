@@ -59,6 +59,7 @@ final class ProviderDayScenario {
     private final ClusterFile survivors;
     private final double survivingCores;
     private final ReaderMailboxes mailboxes;
+    private final ProviderWorkload workload;
 
     /** The mailboxes of readers and idle sessions are the least used ones. */
     private final int firstIdleMailbox;
@@ -82,6 +83,7 @@ final class ProviderDayScenario {
                     "provider-day needs one generator, --pin or --cgroup, and a positive --reader-mailboxes far below the number of mailboxes");
         }
         mailboxes = new ReaderMailboxes(firstIdleMailbox + idleSessionCount, readerCount, run.options.seed);
+        workload = new ProviderWorkload(mailboxes);
     }
 
     static void runScenario(BenchRun run, Duration duration) throws IOException, InterruptedException {
@@ -169,7 +171,7 @@ final class ProviderDayScenario {
         try (zipfMail;
                 LoadGenerator readersMail = avoidZone(run.createUncheckedGenerator(traffic));
                 LoadGenerator idleMail = avoidZone(run.createGenerator(traffic, Long.MAX_VALUE))) {
-            zipfMail.setReaders(new ProviderWorkload(mailboxes), rate);
+            zipfMail.setReaders(workload, rate);
             zipfMail.enableDeliverySampling(survivors.nodes().size());
             zipfMail.setRate((1 - READERS_MAIL_SHARE) * rate);
             readersMail.setRecipientSource(number -> new int[] {mailboxes.drawMailbox(new SplittableRandom(number))});

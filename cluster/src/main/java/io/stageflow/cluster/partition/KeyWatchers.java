@@ -75,7 +75,8 @@ public final class KeyWatchers {
     /** Completes {@code caller} after a change, unless it was cancelled before. */
     void awaitChange(int partitionId, ChangeWatch watch, boolean isLasting, CompletableFuture<Void> caller) {
         Poll poll = pollsBySubject.computeIfAbsent(
-                new Subject(watch, isLasting), subject -> startPoll(groups.selectReachableMember(partitionId), subject));
+                new Subject(watch, isLasting),
+                subject -> startPoll(groups.selectReachableMember(partitionId), subject));
         poll.callers.add(caller);
         caller.whenComplete((_, cancellation) -> {
             if (cancellation != null) {

@@ -188,7 +188,8 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
                 .setKnownResult(ByteString.copyFrom(knownResult))
                 .build();
         CompletableFuture<Void> changed = new CompletableFuture<>();
-        eventLoop.execute(() -> watchers.awaitChange(membership.getMap().findPartitionId(key), watch, isLasting, changed));
+        eventLoop.execute(
+                () -> watchers.awaitChange(membership.getMap().findPartitionId(key), watch, isLasting, changed));
         return changed;
     }
 

@@ -4,18 +4,16 @@ import io.stageflow.mail.directory.UserDirectory.Account;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * A session's login as a lease, which a timer renews with the directory. The session is terminated when the
- * credentials no longer open the same mailbox, or when the lease expires during an outage. Thread-safe.
+ * A session's login as a lease, which a timer renews with the directory. The session is terminated when the credentials
+ * no longer open the same mailbox, or when the lease expires during an outage. Thread-safe.
  */
 final class ActiveLogin implements AutoCloseable {
     /** With a reload of the user file and the closing of the connection, a session ends within a minute. */

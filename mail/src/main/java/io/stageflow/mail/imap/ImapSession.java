@@ -1,6 +1,5 @@
 package io.stageflow.mail.imap;
 
-import java.util.function.LongSupplier;
 import io.netty.handler.ssl.SslContext;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.UserDirectory;
@@ -21,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

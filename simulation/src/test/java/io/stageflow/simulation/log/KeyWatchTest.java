@@ -1,7 +1,5 @@
 package io.stageflow.simulation.log;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.KeyedClient;
@@ -9,6 +7,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class KeyWatchTest {
     private static final byte[] QUERY = {};
@@ -60,7 +60,8 @@ class KeyWatchTest {
         LogCluster cluster = new LogCluster(1, 3);
         String key = cluster.findKey(0);
         cluster.queryKey(key);
-        CompletableFuture<Void> watch = cluster.machines.getNode(0).getKeyedClient().watchKey(key, QUERY, new byte[] {1});
+        CompletableFuture<Void> watch =
+                cluster.machines.getNode(0).getKeyedClient().watchKey(key, QUERY, new byte[] {1});
         cluster.simulation.advanceTime(Duration.ofMillis(100));
         assertThat(watch).isCompleted();
     }
