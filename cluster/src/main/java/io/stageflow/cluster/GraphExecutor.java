@@ -10,6 +10,7 @@ import io.stageflow.cluster.delivery.UndeliveredRequest;
 import io.stageflow.cluster.execution.proto.ExecutionHeartbeat;
 import io.stageflow.cluster.graph.proto.RoutedItems;
 import io.stageflow.cluster.io.AttemptJournal;
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.MessageLog;
@@ -28,9 +29,11 @@ import io.stageflow.cluster.source.DurableSource;
 import io.stageflow.cluster.source.OutcomeReader;
 import io.stageflow.cluster.source.VertexSource;
 import io.stageflow.cluster.takeover.TakeoverCoordinator;
+import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
+import io.stageflow.core.scheduler.Priority;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -139,6 +142,23 @@ public final class GraphExecutor {
     /** Returns the number of earlier streams known here that may still hold undelivered records. */
     public int countUnsealedStreams() {
         return takeovers.countUnsealedStreams();
+    }
+
+    /** See {@link io.stageflow.core.graph.GraphRuntime#callStage}. Thread-safe. */
+    @SuppressWarnings("unchecked") // The caller names the stage and therefore its types.
+    public <O> CompletableFuture<O> callStage(String stageName, Object input, BodyReference body) {
+        CompletableFuture<O> result = new CompletableFuture<>();
+        context.environment()
+                .getEventLoop()
+                .execute(() -> Futures.handleResult(
+                        context.environment(),
+                        context.log()
+                                .readContent(body, Priority.ACCEPTED)
+                                .thenCompose(content ->
+                                        context.pipeline().callStage(stageName, input, content, false, result::isDone)),
+                        output -> result.complete((O) output),
+                        result::completeExceptionally));
+        return result;
     }
 
     /** See {@link io.stageflow.core.graph.GraphRuntime#addOutputListener}. */

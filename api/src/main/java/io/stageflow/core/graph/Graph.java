@@ -165,6 +165,13 @@ public final class Graph<I> {
         return expected;
     }
 
+    public StatelessVertex<?, ?> getStatelessVertex(String name) {
+        if (vertices.get(name) instanceof StatelessVertex<?, ?> vertex) {
+            return vertex;
+        }
+        throw new IllegalArgumentException("vertex=" + name + " is not a stateless stage");
+    }
+
     public KeyedVertex<?> getKeyedVertex(String name) {
         if (vertices.get(name) instanceof KeyedVertex<?> vertex) {
             return vertex;

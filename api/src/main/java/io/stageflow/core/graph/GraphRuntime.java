@@ -1,5 +1,6 @@
 package io.stageflow.core.graph;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -22,8 +23,18 @@ public interface GraphRuntime<I> {
     DeferredClient getDeferredClient(String stageName);
 
     /**
+     * Runs the stateless stage {@code stageName} on a stored body, on the fastest node, and returns its output or its
+     * fallback. The output follows no edge. The call waits while the stage is unavailable, until the caller completes
+     * or cancels the future. Admission does not count it, so the caller bounds its concurrent calls.
+     */
+    default <S, O> CompletableFuture<O> callStage(String stageName, S input, BodyReference body) {
+        throw new UnsupportedOperationException("this runtime runs no stage on a stored body");
+    }
+
+    /**
      * Calls {@code listener} with the input and output of the stateless stage {@code stageName}, for the requests that
-     * this node received. It runs on the event loop, at most once per request here, and not for fallbacks.
+     * this node received and for its other calls. It runs on the event loop, at most once for each, and not for
+     * fallbacks.
      */
     <S, O> void addOutputListener(String stageName, BiConsumer<S, O> listener);
 

@@ -11,8 +11,9 @@ public interface KeyDirectory {
 
     /**
      * Returns the next keys that have entries, from the start if {@code previousKey} is null. The last page is empty.
-     * The keys are those that {@code partitionId} had when there were {@code partitionCount} partitions, so a listing
-     * that keeps one count has each key once.
+     * Keys are ordered by their length in UTF-8 and then by their bytes, and {@code previousKey} need not exist. The
+     * keys are those that {@code partitionId} had when there were {@code partitionCount} partitions, so a listing that
+     * keeps one count has each key once.
      */
     CompletableFuture<List<String>> listKeys(int partitionId, int partitionCount, @Nullable String previousKey);
 

@@ -1,9 +1,13 @@
 package io.stageflow.core.graph;
 
+import java.time.Duration;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** A stage that runs on any node, possibly more than once for one item. Worker threads call it concurrently. */
 public interface StatelessStage<I, O> {
+    Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
     O processItem(I input, Body body) throws Exception;
 
     /**
@@ -11,9 +15,25 @@ public interface StatelessStage<I, O> {
      */
     O createFallback(I input);
 
+    /**
+     * Returns the input for {@link #processItem} of an item that comes from a source, given the id that the commit of
+     * its request returned. Runs on the event loop, and must not block.
+     */
+    default I addRequestId(I input, Supplier<String> requestId) {
+        return input;
+    }
+
     /** Whether {@link #processItem} waits for an external service, and therefore needs threads of its own. */
     default boolean isBlocking() {
         return false;
+    }
+
+    /**
+     * Returns how long {@link #processItem} may run without reading more of its body, before the attempt fails. The
+     * runtime adds 0.5 s per MiB of the body.
+     */
+    default Duration getTimeout() {
+        return DEFAULT_TIMEOUT;
     }
 
     /**

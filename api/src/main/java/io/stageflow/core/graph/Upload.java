@@ -17,6 +17,18 @@ public interface Upload<I> {
     CompletableFuture<Void> writeBody(ByteBuffer bytes);
 
     /**
+     * Ends the body, and runs the stateless stage {@code stageName} on it before the request is stored. Returns the
+     * stage's output or its fallback, after which the caller commits or aborts. It may refuse the request (I3).
+     *
+     * <p>The call goes to the fastest node, and admission counts it like an accepted request. It waits while the stage
+     * is unavailable, so the caller sets a timeout and then aborts. The output follows no edge: to keep it, put it into
+     * the committed input. An upload has at most one such call.
+     */
+    default <S, O> CompletableFuture<O> screenRequest(String stageName, S input) {
+        throw new UnsupportedOperationException("this source runs no stage before a commit");
+    }
+
+    /**
      * Stores the request on two machines and runs it through the graph, once for each distinct key. The future returns
      * the request id, and the caller then acknowledges. If it fails, the request may still be applied: the caller must
      * not report a refusal, and closes the connection instead (I3). Only after {@link RequestNotStoredException} may it

@@ -85,6 +85,11 @@ final class StageBatch<I, O> {
         return cause instanceof UnavailableException unavailable && !unavailable.isPermanent();
     }
 
+    /** Whether an unreported result is {@link StageResult.Unavailable}. */
+    boolean hasUnavailableResult() {
+        return results.stream().anyMatch(StageResult.Unavailable.class::isInstance);
+    }
+
     /** Passes the results so far to their callbacks. */
     void reportResults() {
         while (reportedCount < retainedCount && !results.isEmpty()) {

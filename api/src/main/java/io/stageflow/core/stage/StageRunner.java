@@ -159,7 +159,8 @@ public final class StageRunner<I, O> {
             batch.reportResults();
             if (!batch.isReported()
                     && batch.countStalledChecks()
-                            > TIMEOUT_CHECK_COUNT + batch.getRunningBodySizeBytes() / BODY_BYTES_PER_EXTRA_CHECK) {
+                            > stage.getTimeout().dividedBy(WATCHDOG_INTERVAL)
+                                    + batch.getRunningBodySizeBytes() / BODY_BYTES_PER_EXTRA_CHECK) {
                 LOGGER.warn("An item of bodySizeBytes={} hung in stage={}", batch.getRunningBodySizeBytes(), name);
                 batch.failRunningItem("timeout");
             }
@@ -220,8 +221,11 @@ public final class StageRunner<I, O> {
                         runningBatches.remove(batch);
                         startedBatches.remove(batch);
                         processedCount += batchSize;
-                        batching.recordBatch(batchSize, serviceNanos);
-                        concurrency.recordCompletion(serviceNanos / batchSize, startConcurrency, !queue.isEmpty());
+                        // A call that an unavailable service refuses at once would pass for a fast one.
+                        if (!batch.hasUnavailableResult()) {
+                            batching.recordBatch(batchSize, serviceNanos);
+                            concurrency.recordCompletion(serviceNanos / batchSize, startConcurrency, !queue.isEmpty());
+                        }
                         dispatchBatches();
                         batch.reportResults();
                     })

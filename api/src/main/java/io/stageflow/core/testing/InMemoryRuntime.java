@@ -144,6 +144,18 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
     }
 
     @Override
+    public <S, O> CompletableFuture<O> callStage(String stageName, S input, BodyReference body) {
+        return getBodyReader()
+                .openBody(body, Priority.ACCEPTED)
+                .thenApply(opened -> runNamedStage(stageName, input, opened));
+    }
+
+    @SuppressWarnings("unchecked") // The caller names the stage and therefore its types.
+    synchronized <S, O> O runNamedStage(String stageName, S input, Body body) {
+        return runStage((Graph.StatelessVertex<S, O>) graph.getStatelessVertex(stageName), input, body);
+    }
+
+    @Override
     @SuppressWarnings("unchecked") // The caller names a stage whose input and output have these types.
     public synchronized <S, O> void addOutputListener(String stageName, BiConsumer<S, O> listener) {
         outputListeners.merge(stageName, (BiConsumer<Object, Object>) listener, BiConsumer::andThen);
@@ -176,7 +188,7 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
     synchronized <T> RequestOutcome applyRequest(
             Graph.SourceVertex<T> source, Request<T> request, @Nullable TrackingOptions options) {
         BodyReference reference = storeBody(request.body());
-        String requestId = "0-0-" + bodies.size();
+        String requestId = getRequestId(reference);
         String idempotencyKey = options == null ? null : options.idempotencyKey();
         long contentHash = options == null ? 0 : options.contentHash();
         List<String> scope = idempotencyKey == null
@@ -220,7 +232,8 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
                         graph,
                         vertexName,
                         Codec.decodeTrusted(codec::decode, output),
-                        (vertex, input) -> CompletableFuture.completedFuture(runStage(vertex, input, getBody(body))))
+                        (vertex, input) -> CompletableFuture.completedFuture(
+                                runStage(vertex, addRequestId(vertex, input, body), getBody(body))))
                 .join();
         for (String key : keys) {
             for (GraphTraversal.KeyedInput input : inputs) {
@@ -234,6 +247,14 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
                 }
             }
         }
+    }
+
+    private static <S> S addRequestId(Graph.StatelessVertex<S, ?> vertex, S input, BodyReference body) {
+        return body.equals(BodyReference.EMPTY) ? input : vertex.stage().addRequestId(input, () -> getRequestId(body));
+    }
+
+    private static String getRequestId(BodyReference body) {
+        return "0-0-" + (ByteBuffer.wrap(body.encoded()).getInt() + 1);
     }
 
     private <S, O> O runStage(Graph.StatelessVertex<S, O> vertex, S item, Body body) {

@@ -1,6 +1,7 @@
 package io.stageflow.core.testing;
 
 import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.RequestOutcome;
@@ -184,6 +185,12 @@ public final class InMemorySource<I> implements Source<I> {
             bytes.get(copy);
             Objects.requireNonNull(body, "the upload has ended").writeBytes(copy);
             return writeResult;
+        }
+
+        @Override
+        public <S, O> CompletableFuture<O> screenRequest(String stageName, S input) {
+            byte[] bytes = Objects.requireNonNull(body, "the upload has ended").toByteArray();
+            return CompletableFuture.completedFuture(runtime.runNamedStage(stageName, input, Body.wrap(bytes)));
         }
 
         @Override

@@ -9,7 +9,6 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.ManualEventLoop;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -59,7 +58,6 @@ class ServiceCapacityLossTest {
     private int pendingCount;
 
     @Test
-    @ExpectedFailure(issue = "SC1", message = "p99 latency in milliseconds")
     void boundsLatencyAfterTheScannerLosesCapacity() throws InterruptedException {
         assertP99Latency(20);
     }

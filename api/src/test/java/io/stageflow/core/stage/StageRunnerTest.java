@@ -25,6 +25,7 @@ class StageRunnerTest {
     private final CountDownLatch hangStarted = new CountDownLatch(1);
     private final Map<String, StageResult<String>> results = new HashMap<>();
     private boolean isStageAvailable = true;
+    private Duration stageTimeout = StatelessStage.DEFAULT_TIMEOUT;
 
     private StageRunner<String, String> createRunner(long capacityBytes) {
         StatelessStage<String, String> stage = new StatelessStage<>() {
@@ -45,6 +46,11 @@ class StageRunnerTest {
                     default -> {}
                 }
                 return input + "!";
+            }
+
+            @Override
+            public Duration getTimeout() {
+                return stageTimeout;
             }
 
             @Override
@@ -143,6 +149,18 @@ class StageRunnerTest {
             eventLoop.advanceTime(Duration.ofMillis(500));
         }
         assertThat(results.get("hang")).isNotNull().isNotInstanceOf(StageResult.Failed.class);
+    }
+
+    @Test
+    void stageSetsItsTimeout() throws Exception {
+        stageTimeout = Duration.ofSeconds(30);
+        submitItems(createRunner(1000), "hang");
+        eventLoop.runPendingTasks();
+        hangStarted.await();
+        IntStream.range(0, 59).forEach(_ -> eventLoop.advanceTime(Duration.ofMillis(500)));
+        assertThat(results).isEmpty();
+        IntStream.range(0, 4).forEach(_ -> eventLoop.advanceTime(Duration.ofMillis(500)));
+        assertThat(results.get("hang")).isEqualTo(new StageResult.Failed<>("timeout"));
     }
 
     @Test

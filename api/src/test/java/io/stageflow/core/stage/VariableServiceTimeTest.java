@@ -3,7 +3,6 @@ package io.stageflow.core.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.control.batch.ConcurrencyController;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.IntSummaryStatistics;
 import org.junit.jupiter.api.Test;
@@ -16,7 +15,6 @@ class VariableServiceTimeTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "XS4", message = "lowest concurrency limit")
     void keepsConcurrencyIfEveryEleventhCallIsSlow() {
         assertMinLimit(100, 2000);
     }

@@ -9,6 +9,7 @@ import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.StatelessStage;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the consumer of a {@link DistributedQueue} with the lowest cost. Owned by the event loop. */
@@ -65,6 +66,17 @@ final class ConsumerSelector {
         return membership.getPeerHealth().getLatencyNanos(consumer.nodeId, Resource.STAGE)
                 + (double) (consumer.report.getCompletionNanos()
                         + consumer.outstandingCount * consumer.report.getDrainNanosPerItem());
+    }
+
+    /**
+     * Returns the time in which the available consumers together complete {@code itemCount} items, or 0 without any.
+     */
+    double getDrainNanos(int itemCount) {
+        double itemsPerNanosecond = Stream.concat(Stream.of(localQueue), partnerQueues.values().stream())
+                .filter(consumer -> consumer.report.getCredits() > 0)
+                .mapToDouble(consumer -> 1.0 / (double) Math.max(1, consumer.report.getDrainNanosPerItem()))
+                .sum();
+        return itemsPerNanosecond == 0 ? 0 : itemCount / itemsPerNanosecond;
     }
 
     private double getCostNanos(ConsumerQueue consumer) {

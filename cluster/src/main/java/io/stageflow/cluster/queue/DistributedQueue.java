@@ -16,6 +16,7 @@ import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.control.peer.Resource;
+import io.stageflow.control.retry.RetryBudget;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.UnavailableException;
@@ -58,8 +59,23 @@ public final class DistributedQueue<I, O> {
     private static final long MIN_INTERRUPTION_DELAY_NANOS =
             Duration.ofSeconds(2).toNanos();
 
+    /**
+     * The hedges of a blocking stage per item, and at once. Its calls cost far more than the other requests, which fill
+     * the node's shared budget. See journal/scanner-load.md.
+     */
+    private static final double BLOCKING_HEDGE_SHARE = 0.02;
+
+    private static final int BLOCKING_HEDGE_BURST_COUNT = 32;
+
+    /** The tolerable wait for a service is two of its calls, so that its concurrency can grow, within these bounds. */
+    private static final double MIN_SERVICE_WAIT_NANOS = 1e9;
+
+    private static final double MAX_SERVICE_WAIT_NANOS = 4e9;
+
     private static final int MAX_BATCH_SIZE_BYTES = 256 * 1024;
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+
+    /** How much longer than the stage's timeout a producer waits for a response. */
+    private static final Duration RESPONSE_TIMEOUT_MARGIN = Duration.ofSeconds(50);
 
     private final class Task {
         final I input;
@@ -88,7 +104,9 @@ public final class DistributedQueue<I, O> {
     private final NodeEnvironment environment;
     private final EventLoop eventLoop;
     private final Rpc rpc;
+    private final Membership membership;
     private final PeerHealth health;
+    private final RetryBudget hedgeBudget;
     private final Graph.StatelessVertex<I, O> vertex;
     private final StageConsumer<I, O> localConsumer;
     private final ConsumerSelector consumers;
@@ -113,7 +131,11 @@ public final class DistributedQueue<I, O> {
         this.environment = environment;
         this.eventLoop = environment.getEventLoop();
         this.rpc = rpc;
+        this.membership = membership;
         this.health = membership.getPeerHealth();
+        this.hedgeBudget = vertex.stage().isBlocking()
+                ? new RetryBudget(BLOCKING_HEDGE_SHARE, /* initialCount= */ 2, BLOCKING_HEDGE_BURST_COUNT)
+                : rpc.getRetryBudget();
         this.vertex = vertex;
         this.localConsumer = localConsumer;
         this.consumers = new ConsumerSelector(environment, membership, vertex.stage());
@@ -155,7 +177,7 @@ public final class DistributedQueue<I, O> {
      * {@code isFinished}, every partition ignores the output as a duplicate, so the item gets no further attempt.
      */
     CompletableFuture<O> submitItem(I input, RecordContent content, BooleanSupplier isFinished) {
-        rpc.getRetryBudget().recordRequests(1);
+        hedgeBudget.recordRequests(1);
         Task task = new Task(input, content, isFinished);
         enqueueTask(task);
         return task.output;
@@ -168,6 +190,19 @@ public final class DistributedQueue<I, O> {
 
     private CompletableFuture<O> completeWithFallback(CompletableFuture<O> output, I input) {
         return output.completeAsync(() -> vertex.stage().createFallback(input), Runnable::run);
+    }
+
+    /** Returns the expected wait of a new item for the service of a blocking stage, divided by the tolerable one. */
+    double getServiceOccupancy() {
+        if (!vertex.stage().isBlocking()) {
+            return 0;
+        }
+        double waitNanos = (double) localConsumer.getQueueDelayNanos() + consumers.getDrainNanos(pendingTasks.size());
+        return waitNanos
+                / Math.clamp(
+                        2.0 * (double) localConsumer.getBlockingNanos(),
+                        MIN_SERVICE_WAIT_NANOS,
+                        MAX_SERVICE_WAIT_NANOS);
     }
 
     ConsumerSelector getConsumers() {
@@ -248,8 +283,10 @@ public final class DistributedQueue<I, O> {
                 pendingTasks.add(task);
                 continue;
             }
-            boolean needsOwnBatch =
-                    task.lastNodeId >= 0 || !task.content.chunks().isEmpty();
+            // The partial response to a batch would repeat the slow calls of a blocking stage.
+            boolean needsOwnBatch = vertex.stage().isBlocking()
+                    || task.lastNodeId >= 0
+                    || !task.content.chunks().isEmpty();
             Batch batch = needsOwnBatch
                     ? new Batch(consumer)
                     : batches.computeIfAbsent(consumer.nodeId, _ -> new Batch(consumer));
@@ -356,7 +393,11 @@ public final class DistributedQueue<I, O> {
                 task.content.chunks().forEach(chunk -> item.addChunkReferences(ByteString.copyFrom(chunk.encoded())));
             }
             List<byte[]> tails = tasks.stream().map(task -> task.content.tail()).toList();
-            return rpc.call(consumer.nodeId, PROCESS, new Packet<>(request.build(), tails), REQUEST_TIMEOUT);
+            return rpc.call(
+                    consumer.nodeId,
+                    PROCESS,
+                    new Packet<>(request.build(), tails),
+                    vertex.stage().getTimeout().plus(RESPONSE_TIMEOUT_MARGIN));
         }
 
         /** A result that the codec rejects leaves {@code task} unanswered, so its next attempt is local. */
@@ -370,10 +411,20 @@ public final class DistributedQueue<I, O> {
             }
         }
 
+        /** A busy service makes its node late too, so that is no failure for a blocking stage. */
+        private boolean hasConsumerFailed() {
+            if (!vertex.stage().isBlocking()) {
+                return isRemote() && health.isAvoided(consumer.nodeId);
+            }
+            return isRemote()
+                    ? membership.isSuspected(consumer.nodeId) || consumer.report.getCredits() == 0
+                    : !vertex.stage().isAvailable();
+        }
+
         private void scheduleHedge(long delayNanos) {
             hedgeTimer = eventLoop.schedule(delayNanos, () -> {
                 int lateCount = awaitedIndexes.cardinality();
-                if (!rpc.getRetryBudget().tryAcquire(lateCount) && !(isRemote() && health.isAvoided(consumer.nodeId))) {
+                if (!hedgeBudget.tryAcquire(lateCount) && !hasConsumerFailed()) {
                     scheduleHedge(delayNanos);
                     return;
                 }

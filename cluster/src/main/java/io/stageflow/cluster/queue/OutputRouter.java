@@ -78,7 +78,7 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
                         stored.getSourceName(),
                         request.input(),
                         stored.getInput(),
-                        createCaller(content, false, () -> log.isFinished(messageId)))
+                        addRequestId(messageId, createCaller(content, false, () -> log.isFinished(messageId))))
                 .thenCompose(items -> addTracking(items, stored));
     }
 
@@ -104,7 +104,12 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
                 .listRemovedVertices(messageId.streamId().nodeId(), stored)
                 .thenCompose(removedNames -> removedNames.isEmpty()
                         ? routeEncodedOutput(
-                                sourceName, stored.getInput(), content, usesFallback, isFinished, callerDecorator)
+                                sourceName,
+                                stored.getInput(),
+                                content,
+                                usesFallback,
+                                isFinished,
+                                caller -> addRequestId(messageId, callerDecorator.apply(caller)))
                         : CompletableFuture.completedFuture(createFailedItem(
                                 sourceName,
                                 stored.getInput(),
@@ -202,6 +207,10 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
                         output,
                         encodedOutput,
                         callerDecorator.apply(createCaller(content, usesFallback || isUnreadable, isFinished))));
+    }
+
+    private static StageCaller addRequestId(MessageId messageId, StageCaller caller) {
+        return (vertex, input) -> caller.callStage(vertex, vertex.stage().addRequestId(input, messageId::toString));
     }
 
     private StageCaller createCaller(RecordContent content, boolean usesFallback, BooleanSupplier isFinished) {

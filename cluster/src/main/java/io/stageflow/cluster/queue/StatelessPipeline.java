@@ -52,7 +52,7 @@ public final class StatelessPipeline {
     }
 
     /** Returns the first output of the stage, or its fallback. With {@code usesFallback}, the stage does not run. */
-    CompletableFuture<Object> callStage(
+    public CompletableFuture<Object> callStage(
             String stageName, Object input, RecordContent content, boolean usesFallback, BooleanSupplier isFinished) {
         DistributedQueue<Object, Object> queue = findQueue(stageName).orElseThrow();
         return usesFallback ? queue.createFallback(input) : queue.submitItem(input, content, isFinished);
@@ -70,6 +70,14 @@ public final class StatelessPipeline {
         return queues.stream()
                 .mapToLong(queue -> queue.getLocalConsumer().getBlockingNanos())
                 .sum();
+    }
+
+    /** Returns the highest {@link DistributedQueue#getServiceOccupancy}. */
+    public double getServiceOccupancy() {
+        return queues.stream()
+                .mapToDouble(DistributedQueue::getServiceOccupancy)
+                .max()
+                .orElse(0);
     }
 
     /** Returns how long a new item would wait in the queues of this node's stages. */

@@ -27,15 +27,28 @@ final class AdmissionWindow {
 
     private static final int MAX_TICK_WEIGHT = 10;
 
-    /** A committed request. */
+    /** A request whose body is complete. */
     final class Slot {
         private final long startNanos = clock.getNanoTime();
+        private long appendNanos = startNanos;
         private BacklogTracker.@Nullable Cohort cohort;
         private boolean isHeld = true;
         private long storeNanos;
 
+        @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes.
+        void markAppended(int keyCount) {
+            furtherKeyCost += SourceSession.computeCost(keyCount) - 1;
+            appendNanos = clock.getNanoTime();
+        }
+
         void markAcknowledged() {
-            storeNanos = clock.getNanoTime() - startNanos;
+            storeNanos = clock.getNanoTime() - appendNanos;
+        }
+
+        /** The request was screened and is not stored. Its latency shows the load like that of any other. */
+        void markDiscarded() {
+            release();
+            controller.recordCompletion(0, clock.getNanoTime() - startNanos);
         }
 
         /** The request now waits for partitions only. */
@@ -130,9 +143,7 @@ final class AdmissionWindow {
         return reservations;
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes.
-    Slot acquireSlot(int keyCount) {
-        furtherKeyCost += SourceSession.computeCost(keyCount) - 1;
+    Slot acquireSlot() {
         slotCount.incrementAndGet();
         return new Slot();
     }
@@ -140,6 +151,11 @@ final class AdmissionWindow {
     /** See {@link AdmissionController#startSlowly}. */
     void startSlowly() {
         controller.startSlowly();
+    }
+
+    /** See {@link AdmissionController#setServiceOccupancy}. */
+    void setServiceOccupancy(double occupancy) {
+        controller.setServiceOccupancy(occupancy);
     }
 
     /** Sets the records of takeovers that are in the stateless stages. */

@@ -51,6 +51,7 @@ public final class DurableSource {
     private static final int STARVED_TICK_FACTOR = 3;
 
     private final ExecutionContext context;
+    private final Graph<?> graph;
     private final AdmissionWindow window;
     private final BodyMemory memory;
     private final LatencyHistogram queueDelay;
@@ -70,6 +71,7 @@ public final class DurableSource {
         this.requirements = requirements;
         this.outcomes = outcomes;
         this.context = context;
+        this.graph = graph;
         NodeEnvironment environment = context.environment();
         window = new AdmissionWindow(environment);
         memory = new BodyMemory(
@@ -135,6 +137,7 @@ public final class DurableSource {
         buffers.reclaimMemory();
         queueDelay.recordNanos(timerDelayNanos + context.pipeline().getQueueDelayNanos());
         window.setTakenOverCount(takeovers.countRunningRecords());
+        window.setServiceOccupancy(context.pipeline().getServiceOccupancy());
         window.endTick(
                 timerDelayNanos,
                 context.pipeline().getQueueDelayNanos(),
@@ -263,6 +266,7 @@ public final class DurableSource {
         private final RequestWriter.Session session;
         private final AtomicInteger reservations = window.addReservation();
         private @Nullable BodyBuffer buffer;
+        private @Nullable Screening screening;
 
         SourceUpload(Graph.SourceVertex<I> vertex, RequestWriter.Session session) {
             this.vertex = vertex;
@@ -273,6 +277,14 @@ public final class DurableSource {
         @Override
         public CompletableFuture<Void> writeBody(ByteBuffer bytes) {
             return getBuffer().writeBytes(bytes);
+        }
+
+        @Override
+        @SuppressWarnings("unchecked") // The caller names the stage and therefore its types.
+        public <S, O> CompletableFuture<O> screenRequest(String stageName, S input) {
+            String name = graph.getStatelessVertex(stageName).name();
+            screening = new Screening(context, window, memory);
+            return (CompletableFuture<O>) screening.start(endUpload(), name, input);
         }
 
         @Override
@@ -307,9 +319,15 @@ public final class DurableSource {
                             .build());
             CompletableFuture<String> acknowledgment = new CompletableFuture<>();
             Objects.requireNonNull(commitCountsBySource.get(vertex.name())).increment();
-            endUpload()
-                    .finishBody(body -> session.commitRequest(
-                            new RequestWriter.Commit(distinctKeys, request, body, acknowledgment, onApplied)));
+            if (screening == null) {
+                endUpload()
+                        .finishBody(body -> session.commitRequest(new RequestWriter.Commit(
+                                distinctKeys, request, body, acknowledgment, onApplied, null)));
+            } else {
+                screening.takeBody((body, slot) -> session.commitRequest(
+                        new RequestWriter.Commit(distinctKeys, request, body, acknowledgment, onApplied, slot)));
+                screening = null;
+            }
             return acknowledgment;
         }
 
@@ -317,6 +335,9 @@ public final class DurableSource {
         public void abort() {
             if (buffer != null) {
                 endUpload().discardBody();
+            } else if (screening != null) {
+                screening.discardBody();
+                screening = null;
             }
         }
 

@@ -31,13 +31,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes admitted requests from the end of their body to the keyed stage. Owned by the event loop. */
 final class RequestWriter {
-    /** A request whose client has sent the whole body. */
+    /** A request whose client has sent the whole body. It has a {@code slot} if it was screened. */
     record Commit(
             List<String> keys,
             GraphRequest request,
             CompletableFuture<CompleteBody> body,
             CompletableFuture<String> acknowledgment,
-            Runnable onApplied) {}
+            Runnable onApplied,
+            AdmissionWindow.@Nullable Slot slot) {}
 
     /** Estimates of the objects that track a request until it is finished, and each of its keys until it is applied. */
     private static final int REQUEST_OVERHEAD_BYTES = 128;
@@ -155,6 +156,9 @@ final class RequestWriter {
         }
 
         private void refuseCommit(Commit commit, String reason) {
+            if (commit.slot() != null) {
+                commit.slot().release();
+            }
             lastAcknowledgment = commit.acknowledgment();
             commit.acknowledgment().completeExceptionally(new RequestNotStoredException(reason));
         }
@@ -181,8 +185,7 @@ final class RequestWriter {
                 log.endLinger();
                 route.markAwaited();
             }
-            OwnRequest request =
-                    new OwnRequest(append.messageId(), commit.keys(), body.tail().length, commit.onApplied());
+            OwnRequest request = new OwnRequest(append.messageId(), commit, body.tail().length);
             resequencer.addRequest(request);
             // The predecessor's own exception could state that this request is on no disk.
             CompletableFuture<BodyReference> durable = lastAcknowledgment
@@ -258,11 +261,12 @@ final class RequestWriter {
         private final long appendedNanos = environment.getEventLoop().getNanoTime();
         private long acknowledgedNanos;
 
-        OwnRequest(MessageId messageId, List<String> keys, int tailSizeBytes, Runnable appliedCallback) {
+        OwnRequest(MessageId messageId, Commit commit, int tailSizeBytes) {
             super(messageId);
-            this.appliedCallback = appliedCallback;
-            slot = window.acquireSlot(keys.size());
-            this.keys = keys;
+            appliedCallback = commit.onApplied();
+            keys = commit.keys();
+            slot = commit.slot() == null ? window.acquireSlot() : commit.slot();
+            slot.markAppended(keys.size());
             heldBytes = tailSizeBytes; // The BodyBuffer has counted these bytes.
             setHeldBytes(getOverheadBytes() + tailSizeBytes);
         }

@@ -72,6 +72,7 @@ public final class AdmissionController {
     private double completionCount;
     private double slowDrainableCount;
     private int committedCount;
+    private double serviceOccupancy;
     private int slowDrainTickCount;
 
     public int getWindowSize() {
@@ -123,6 +124,14 @@ public final class AdmissionController {
         this.committedCount = committedCount;
     }
 
+    /**
+     * Sets the expected wait for an external service, divided by the tolerable one. Latency shows a slow service too
+     * late, since it is known only when a request ends, and the target grows with the service's time.
+     */
+    public void setServiceOccupancy(double serviceOccupancy) {
+        this.serviceOccupancy = serviceOccupancy;
+    }
+
     /** Records a request that was stored in {@code storeNanos}, and left the window after {@code latencyNanos}. */
     public void recordCompletion(long storeNanos, long latencyNanos) {
         completionCount++;
@@ -152,7 +161,7 @@ public final class AdmissionController {
         double starvedOccupancy = isOverloaded() ? loopPressure : 0;
         minOccupancy = Math.max(
                 Math.max(starvedOccupancy, 2 * load.memoryShare()), Math.max(backlogPressure, deferredPressure));
-        minOccupancy = Math.max(minOccupancy, updateDrainOccupancy(latencyPressure));
+        minOccupancy = Math.max(Math.max(minOccupancy, serviceOccupancy), updateDrainOccupancy(latencyPressure));
         moveCutoff(fittingSize, inFlightCount);
         latencySumNanos *= 1 - LOAD_SMOOTHING;
         storeSumNanos *= 1 - LOAD_SMOOTHING;

@@ -3,11 +3,12 @@ package io.stageflow.control.batch;
 /**
  * Finds how many batches of a stage should run at once.
  *
- * <p>The input is the mean service time of each round of {@code limit} completions. Below the capacity of the resource
- * behind the stage, service time is constant; above it, service time grows in proportion to the limit. Each round
- * multiplies the limit by {@code TOLERANCE * unloadedServiceTime / serviceTime}, which reaches {@code TOLERANCE} times
- * the capacity in one step from above and geometrically from below. The limit grows only while it is what holds work
- * back. A periodic round at half the limit measures the unloaded service time again.
+ * <p>The input is the geometric mean of the service times in each round of {@code limit} completions, which a few slow
+ * calls hardly change. Below the capacity of the resource behind the stage, service time is constant; above it, service
+ * time grows in proportion to the limit. Each round multiplies the limit by {@code TOLERANCE * unloadedServiceTime /
+ * serviceTime}, which reaches {@code TOLERANCE} times the capacity in one step from above and geometrically from below.
+ * The limit grows only while it is what holds work back. A periodic round at half the limit measures the unloaded
+ * service time again.
  *
  * <p>A resource can also turn slower without being saturated. If half the concurrency does not shorten the service
  * time, that time becomes the unloaded one, and the reduction is undone. Not thread-safe.
@@ -31,7 +32,7 @@ public final class ConcurrencyController {
     private final int maxLimit;
     private double limit;
     private double unloadedServiceNanos = Double.POSITIVE_INFINITY;
-    private double roundServiceNanos;
+    private double roundLogSum;
     private double roundConcurrencySum;
     private int roundSize;
     private int roundCount;
@@ -55,13 +56,13 @@ public final class ConcurrencyController {
      * {@code hasBacklog} tells whether other work was waiting for its slot.
      */
     public void recordCompletion(long serviceNanosPerItem, int startConcurrency, boolean hasBacklog) {
-        roundServiceNanos += (double) Math.max(1, serviceNanosPerItem);
+        roundLogSum += Math.log((double) Math.max(1, serviceNanosPerItem));
         roundConcurrencySum += startConcurrency;
         wasLimited |= hasBacklog;
         if (++roundSize < Math.max(MIN_ROUND_SIZE, limit)) {
             return;
         }
-        double meanServiceNanos = roundServiceNanos / roundSize;
+        double meanServiceNanos = Math.exp(roundLogSum / roundSize);
         double meanConcurrency = roundConcurrencySum / roundSize;
         // Phase 0 halves the limit, phases 1 and 2 drain the batches that started before, and phase 3 measures.
         int phase = ++roundCount < ROUNDS_PER_PROBE ? ROUNDS_PER_PROBE : roundCount % ROUNDS_PER_PROBE;
@@ -76,7 +77,7 @@ public final class ConcurrencyController {
         double probeFactor = phase == 0 && wasLimited ? 0.5 : 1;
         double lowerBound = Math.min(limit, MIN_CONCURRENCY_SHARE * meanConcurrency);
         limit = Math.clamp(Math.max(lowerBound, limit * (phase < 3 ? probeFactor : gradient)), minLimit, maxLimit);
-        roundServiceNanos = 0;
+        roundLogSum = 0;
         roundSize = 0;
         roundConcurrencySum = 0;
         wasLimited = false;

@@ -172,8 +172,13 @@ public final class Settings {
                         + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT)));
     }
 
+    /** Parses the {@code host:port} of a server. Its client resolves the host for each connection. */
+    public static InetSocketAddress parseAddress(String value) {
+        return NettyTransport.parseAddress(value);
+    }
+
     public static InetSocketAddress resolveAddress(String value) throws IOException {
-        InetSocketAddress address = NettyTransport.parseAddress(value);
+        InetSocketAddress address = parseAddress(value);
         return new InetSocketAddress(InetAddress.getAllByName(address.getHostString())[0], address.getPort());
     }
 

@@ -37,6 +37,9 @@ public final class RequestLookup {
             @Nullable String waitsFor,
             List<Integer> silentNodeIds) {}
 
+    /** The keys of a request, and its input as the codec of its source has encoded it. */
+    public record StoredInput(List<String> keys, byte[] input) {}
+
     /** One node's part of a lookup. */
     record NodeFinding(List<byte[]> references, @Nullable String waitsFor) {}
 
@@ -87,18 +90,28 @@ public final class RequestLookup {
             }
             return Optional.empty();
         }
-        byte[] input = content.input() == null
+        return Optional.of(new FoundRequest(
+                MessageId.parseText(requestId).streamId().nodeId(),
+                content.keys(),
+                decodeInput(content),
+                holderNodeIds,
+                waitsFor,
+                silentNodeIds));
+    }
+
+    /** Returns the request that has {@code body}, or nothing if it has been reclaimed. */
+    public Optional<StoredInput> readRequest(BodyReference body) {
+        return Optional.ofNullable(readAnyCopy(Set.of(body)))
+                .flatMap(content ->
+                        Optional.ofNullable(decodeInput(content)).map(input -> new StoredInput(content.keys(), input)));
+    }
+
+    private static byte @Nullable [] decodeInput(RecordContent content) {
+        return content.input() == null
                 ? null
                 : Codec.decodeTrusted(StoredRequest::parseFrom, content.input())
                         .getInput()
                         .toByteArray();
-        return Optional.of(new FoundRequest(
-                MessageId.parseText(requestId).streamId().nodeId(),
-                content.keys(),
-                input,
-                holderNodeIds,
-                waitsFor,
-                silentNodeIds));
     }
 
     private NodeFinding findLocally(String requestId) {
