@@ -12,6 +12,7 @@ import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.registry.RegistryStage;
 import io.stageflow.mail.score.AttachmentStage;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The mail graph. SMTP, APPEND and imports feed its sources; IMAP reads its keyed state and its index. */
@@ -35,19 +36,27 @@ public final class MailGraph {
             StatelessStage<Envelope, Delivery> scoreStage,
             KeyedStage<Delivery> mailboxStage,
             BatchedDeferredStage indexStage) {
-        return createGraph(null, scoreStage, mailboxStage, indexStage);
+        return createGraph(null, _ -> false, scoreStage, mailboxStage, indexStage);
     }
 
-    /** With a {@code scanStage}, received mail passes the external scanners before it is scored. */
+    /**
+     * With a {@code scanStage}, received mail that {@code needsScan} passes the external scanners before it is scored.
+     */
     public static Graph<Envelope> createGraph(
             @Nullable StatelessStage<Envelope, Envelope> scanStage,
+            Predicate<Envelope> needsScan,
             StatelessStage<Envelope, Delivery> scoreStage,
             KeyedStage<Delivery> mailboxStage,
             BatchedDeferredStage indexStage) {
         GraphBuilder graph = new GraphBuilder();
         var received = graph.addSource(RECEIVE_STAGE, ENVELOPE);
-        Flow<Envelope> scanned =
-                scanStage == null ? received : received.addStatelessStage(SCAN_STAGE, scanStage, ENVELOPE);
+        Flow<Envelope> scanned = received;
+        if (scanStage != null) {
+            Flow.Branches<Envelope> branches = received.branch(needsScan);
+            scanned = branches.matching()
+                    .addStatelessStage(SCAN_STAGE, scanStage, ENVELOPE)
+                    .merge(branches.others());
+        }
         Flow<Delivery> scored = scanned.addStatelessStage(SCORE_STAGE, scoreStage, DELIVERY);
         Flow<Delivery> uploaded = graph.addSource(APPEND_STAGE, ENVELOPE)
                 .merge(graph.addSource(IMPORT_STAGE, ENVELOPE))

@@ -13,9 +13,11 @@ import io.stageflow.mail.lifecycle.MailboxInventory;
 import io.stageflow.mail.lifecycle.RestoreTarget;
 import io.stageflow.mail.lifecycle.RetentionRule;
 import io.stageflow.mail.lifecycle.RetentionSweeper;
+import io.stageflow.mail.mailbox.StoredMessages;
 import io.stageflow.mail.mailbox.stage.MailboxStage;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.mail.rescan.FallbackList;
 import io.stageflow.mail.scanner.ExternalScanStage;
 import io.stageflow.mail.score.ScoreStage;
 import io.stageflow.mail.search.IndexStage;
@@ -33,6 +35,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +54,7 @@ public final class MailApplication implements Application<Envelope> {
     private final PublicCertificate certificate;
     private final IndexUpgrade indexUpgrade;
     private final List<ImapServer> imapServers = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<FallbackList> fallbackList = new CompletableFuture<>();
     private volatile @Nullable SmtpServer smtpServer;
 
     public MailApplication(Settings settings, NodeSettings nodeSettings) throws IOException {
@@ -102,7 +106,15 @@ public final class MailApplication implements Application<Envelope> {
     public Graph<Envelope> createGraph() {
         IndexStage indexStage = new IndexStage(
                 getIndexDirectory(), nodeSettings.memoryBudgetBytes() / 10, nodeSettings.erasurePeriod());
-        return MailGraph.createGraph(scanStage, scoreStage, new MailboxStage(), indexStage);
+        indexStage.setObserver((headerPrefix, body) -> StoredMessages.isFallbackVerdict(headerPrefix)
+                ? FallbackList.addMessageAsync(fallbackList, body)
+                : null);
+        return MailGraph.createGraph(
+                scanStage,
+                envelope -> scanStage != null && scanStage.needsScan(envelope),
+                scoreStage,
+                new MailboxStage(),
+                indexStage);
     }
 
     @Override
@@ -110,6 +122,8 @@ public final class MailApplication implements Application<Envelope> {
         addReindexRoute(services);
         certificate.registerMetrics(services.metrics());
         AccountRegistry registry = new AccountRegistry(services.runtime().getKeyedClient());
+        fallbackList.complete(new FallbackList(registry, services.keys()));
+        FallbackRoutes.addRoutes(services, fallbackList.join(), scanStage);
         indexUpgrade.start(
                 services.operations()::areAllNodesUpgraded,
                 registry,

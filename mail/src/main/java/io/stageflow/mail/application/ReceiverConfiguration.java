@@ -36,6 +36,7 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
                 .orElse(SmtpSettings.DEFAULT_MAX_MESSAGE_SIZE_BYTES);
         // Sender priority is always strict. Files that name the setting remain valid.
         var _ = settings.find("smtp.strict_sender_priority", Settings::parseBoolean);
+        boolean scansBeforeReply = ScannerConfiguration.readScansBeforeReply(settings);
         SmtpSettings smtpSettings = settings.require(
                 "hostname",
                 hostname -> new SmtpSettings(
@@ -44,7 +45,8 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
                         maxMessageSizeBytes,
                         maxConnectionCount,
                         settings.getList("smtp.trusted_relays", IpRange::parseRange),
-                        settings.getList("load_balancers", IpRange::parseRange)));
+                        settings.getList("load_balancers", IpRange::parseRange),
+                        scansBeforeReply));
         return new ReceiverConfiguration(
                 smtpSettings, nodeSettings.dataDirectory().resolve("sender-rules"));
     }

@@ -2,6 +2,7 @@ package io.stageflow.mail.application;
 
 import io.stageflow.mail.scanner.ClamdScanner;
 import io.stageflow.mail.scanner.ClientHostnames;
+import io.stageflow.mail.scanner.Daemon;
 import io.stageflow.mail.scanner.ExternalScanStage;
 import io.stageflow.mail.scanner.ExternalScanner;
 import io.stageflow.mail.scanner.RspamdScanner;
@@ -12,6 +13,7 @@ import io.stageflow.server.config.Settings;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.net.UnixDomainSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -25,11 +27,13 @@ final class ScannerConfiguration {
     /** Returns the stage of the configured scanners, or null if there are none. */
     static @Nullable ExternalScanStage createScanStage(Settings settings, String hostname) {
         List<ExternalScanner> scanners = new ArrayList<>();
-        settings.find("score.clamd", ScannerConfiguration::parseAddress)
+        Duration timeout =
+                settings.find("score.scan_timeout", Settings::parseDuration).orElse(Daemon.DEFAULT_SCAN_TIMEOUT);
+        settings.find("score.clamd", value -> new Daemon(parseAddress(value), timeout))
                 .map(ClamdScanner::new)
                 .ifPresent(scanners::add);
-        settings.find("score.rspamd", ScannerConfiguration::parseAddress)
-                .map(address -> new RspamdScanner(address, hostname, ClientHostnames::findHostname))
+        settings.find("score.rspamd", value -> new Daemon(parseAddress(value), timeout))
+                .map(daemon -> new RspamdScanner(daemon, hostname, ClientHostnames::findHostname))
                 .ifPresent(scanners::add);
         if (scanners.isEmpty()) {
             return null;
@@ -39,6 +43,15 @@ final class ScannerConfiguration {
                         Thread.ofPlatform().name("scanner-ping").daemon().factory())
                 .scheduleWithFixedDelay(stage::checkDaemons, 0, 1, TimeUnit.SECONDS);
         return stage;
+    }
+
+    static boolean readScansBeforeReply(Settings settings) {
+        String key = "score.rspamd_before_reply";
+        boolean scansBeforeReply = settings.find(key, Settings::parseBoolean).orElse(false);
+        if (scansBeforeReply && settings.find("score.rspamd", value -> value).isEmpty()) {
+            throw settings.createError(key, "needs score.rspamd");
+        }
+        return scansBeforeReply;
     }
 
     static ScoreStage createScoreStage(Settings settings, String hostname) throws IOException {
@@ -55,7 +68,7 @@ final class ScannerConfiguration {
                         .orElse(() -> testSignatures));
     }
 
-    private static SocketAddress parseAddress(String value) throws IOException {
-        return value.startsWith("/") ? UnixDomainSocketAddress.of(value) : Settings.resolveAddress(value);
+    private static SocketAddress parseAddress(String value) {
+        return value.startsWith("/") ? UnixDomainSocketAddress.of(value) : Settings.parseAddress(value);
     }
 }

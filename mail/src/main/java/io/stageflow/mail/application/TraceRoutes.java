@@ -154,6 +154,7 @@ final class TraceRoutes {
                                     entry.message()
                                             .getHeaderPrefix()
                                             .toStringUtf8()
+                                            .replaceAll("\r\n[ \t]", " ")
                                             .lines()
                                             .toList(),
                                     search.isIndexed(mailbox, entry.message().getSequence())))

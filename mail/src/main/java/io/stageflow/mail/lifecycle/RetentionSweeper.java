@@ -2,13 +2,18 @@ package io.stageflow.mail.lifecycle;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Codec;
+import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mailbox.FolderUids;
+import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.StoredMessages;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.ArrivalMarks;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.RuleStartTimes;
 import io.stageflow.mail.registry.RegistryTransfer;
+import io.stageflow.mail.rescan.FallbackList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -172,10 +177,11 @@ public record RetentionSweeper(
         if (lastExpiredUid > 0) {
             MailboxClient client =
                     new MailboxClient(inventory.keyedClient(), mailbox, folder.getUidValidity(), rule.folderName());
+            SequenceSet expiredUids = SequenceSets.computeIntersection(
+                    client.readUids(folderId), SequenceSets.createRange(1, lastExpiredUid + 1));
             client.expungeMessages(
                     folderId,
-                    SequenceSets.computeIntersection(
-                            client.readUids(folderId), SequenceSets.createRange(1, lastExpiredUid + 1)),
+                    folderId == Folders.JUNK.getFolderId() ? excludeFallbacks(client, expiredUids) : expiredUids,
                     /* requiresDeletedFlag= */ false);
         }
         ArrivalMarks.Mark lastMark = marks.isEmpty()
@@ -194,5 +200,21 @@ public record RetentionSweeper(
                     .build());
         }
         return marks;
+    }
+
+    /** No verdict put a fallback into Junk, so it stays. It is listed again, in case its entry is missing. */
+    private SequenceSet excludeFallbacks(MailboxClient client, SequenceSet uids) {
+        FallbackList fallbacks = new FallbackList(inventory.registry(), inventory.keyLister());
+        SequenceSet scoredUids = new SequenceSet();
+        FolderUids.splitBatches(uids)
+                .flatMap(batch -> client.readMessages(Folders.JUNK.getFolderId(), batch).getMessagesList().stream())
+                .forEach(message -> {
+                    if (StoredMessages.isFallbackVerdict(message.getHeaderPrefix())) {
+                        fallbacks.addMessage(StoredMessages.getBodyReference(message));
+                    } else {
+                        scoredUids.add(message.getUid());
+                    }
+                });
+        return scoredUids;
     }
 }

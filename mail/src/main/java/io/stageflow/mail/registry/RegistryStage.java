@@ -5,6 +5,7 @@ import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
+import io.stageflow.mail.mailbox.MailboxVersions;
 import io.stageflow.mail.proto.RegisterUpdate;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -50,7 +51,13 @@ public record RegistryStage<I>(KeyedStage<I> mailboxStage) implements KeyedStage
         RegisterUpdate update = Codec.decodeTrusted(RegisterUpdate::parseFrom, command);
         byte[] entryKey = encodeIndex(update.getIndex());
         if (Arrays.equals(runQuery(state, entryKey), update.getExpectedValue().toByteArray())) {
-            state.put(entryKey, update.getNewValue().toByteArray());
+            if (update.getNewValue().isEmpty()
+                    && MailboxVersions.hasVersion4(state)
+                    && state.getKey().startsWith(KEY_PREFIX + AccountRegistry.NOTE_PREFIX)) {
+                state.delete(entryKey);
+            } else {
+                state.put(entryKey, update.getNewValue().toByteArray());
+            }
         }
         return runQuery(state, entryKey);
     }

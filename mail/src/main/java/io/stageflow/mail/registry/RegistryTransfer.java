@@ -22,6 +22,10 @@ public record RegistryTransfer(AccountRegistry registry) {
         return key.startsWith(RegistryStage.KEY_PREFIX);
     }
 
+    public static String getNoteKey(String noteName) {
+        return RegistryStage.KEY_PREFIX + AccountRegistry.NOTE_PREFIX + noteName;
+    }
+
     /** Returns the name of the register at a registry key, unless it is a note. */
     public static Optional<String> findRegisterName(String key) {
         return Optional.of(key.substring(RegistryStage.KEY_PREFIX.length()))

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Base64;
 import java.util.List;
+import java.util.UUID;
 import java.util.zip.GZIPOutputStream;
 
 /**
@@ -26,19 +27,21 @@ record ClamdProbe(String option, String alertPrefix, String message) {
             SwECHgMKAAkAAADNTile4MqiRRsAAAAPAAAAAQAAAAAAAAABAAAApIEAAAAAYVBLBQYAAAAAAQABAC8AAABKAAAAAAA=
             """;
 
+    /** A RAR 4 archive with that ZIP file as a stored entry. */
+    private static final String RAR_ARCHIVE_BASE64 = """
+            UmFyIRoHAM+QcwAADQAAAAAAAACbenQAgCUAjwAAAI8AAAAD0y72egAAIVwUMAUApIEAAGEuemlwUEsDBAoACQAAAM1OKV7gyqJF
+            GwAAAA8AAAABAAAAYShmyA8WXJc1RlVCKldPb+b8darhSpyTJudfMVBLBwjgyqJFGwAAAA8AAABQSwECHgMKAAkAAADNTile4Mqi
+            RRsAAAAPAAAAAQAAAAAAAAABAAAApIEAAAAAYVBLBQYAAAAAAQABAC8AAABKAAAAAADEPXsAQAcA
+            """;
+
+    private static final int PADDING_BLOCK_SIZE_BYTES = 16 * 1024;
+
     /** No password matches its key. */
-    private static final String ENCRYPTED_DOCUMENT = """
+    private static final String DOCUMENT_START = """
             %%PDF-1.4
             1 0 obj
             << /Filter /Standard /V 1 /R 2 /P -4 /O <%1$s> /U <%1$s> >>
             endobj
-            xref
-            0 0
-            trailer
-            << /Encrypt 1 0 R /ID [<00><00>] >>
-            startxref
-            204
-            %%%%EOF
             """.formatted("0".repeat(64));
 
     /** AlertEncrypted combines two options, for archives and for documents. */
@@ -50,7 +53,37 @@ record ClamdProbe(String option, String alertPrefix, String message) {
                         ENCRYPTION_ALERT_PREFIX,
                         createMessage(Base64.getMimeDecoder().decode(ENCRYPTED_ARCHIVE_BASE64))),
                 new ClamdProbe(
-                        "AlertEncrypted", ENCRYPTION_ALERT_PREFIX, createMessage(ENCRYPTED_DOCUMENT.getBytes(UTF_8))));
+                        "AlertEncrypted",
+                        ENCRYPTION_ALERT_PREFIX,
+                        createMessage((DOCUMENT_START + formatTrailer(DOCUMENT_START.length())).getBytes(UTF_8))));
+    }
+
+    /** Returns a message whose alert needs the RAR module. */
+    static String createRarMessage() {
+        return createMessage(Base64.getMimeDecoder().decode(RAR_ARCHIVE_BASE64));
+    }
+
+    /** Returns a small message whose alert follows {@code sizeBytes} that clamd must write to a temporary file. */
+    static String createSpaceMessage(long sizeBytes) throws IOException {
+        ByteArrayOutputStream archive = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(archive)) {
+            // clamd caches an OK by the content's hash, also after it has skipped that content.
+            byte[] start = (DOCUMENT_START + "%" + UUID.randomUUID()).getBytes(UTF_8);
+            byte[] padding = "\n".repeat(PADDING_BLOCK_SIZE_BYTES).getBytes(UTF_8);
+            output.write(start);
+            long offset = start.length;
+            do {
+                output.write(padding);
+                offset += padding.length;
+            } while (offset < sizeBytes);
+            output.write(formatTrailer(offset).getBytes(UTF_8));
+        }
+        return createMessage(archive.toByteArray());
+    }
+
+    /** Returns the end of the encrypted document, which starts at {@code offset}. */
+    private static String formatTrailer(long offset) {
+        return "xref\n0 0\ntrailer\n<< /Encrypt 1 0 R /ID [<00><00>] >>\nstartxref\n" + offset + "\n%%EOF\n";
     }
 
     /** As an attachment, a probe also fails if clamd does not decode mail. */

@@ -28,10 +28,13 @@ import org.slf4j.LoggerFactory;
  * Scans for viruses with clamd's INSTREAM command.
  *
  * <p>Without the options AlertExceedsMax and AlertEncrypted, clamd also answers OK for content that it skipped. No
- * command reports them, so each {@link ClamdProbe} tests one.
+ * command reports them, so each {@link ClamdProbe} tests one. No option reports a format that clamd cannot unpack, so
+ * {@link ContainerFinder} looks for those.
  */
 public final class ClamdScanner implements ExternalScanner {
     private record ProbeRun(Future<List<String>> missingOptions, long startNanos) {}
+
+    private record FreeSpace(long sizeBytes, long probeNanos) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClamdScanner.class);
     private static final Pattern RESPONSE = Pattern.compile("stream: (?:OK|([ -~]{1,200}) FOUND)\0");
@@ -39,15 +42,34 @@ public final class ClamdScanner implements ExternalScanner {
     /** The MaxFileSize of Debian's package, which is lower than clamd's own default. */
     private static final long ASSUMED_MAX_FILE_SIZE_BYTES = 25 << 20;
 
-    private final SocketAddress address;
+    private static final Duration SPACE_PROBE_INTERVAL = Duration.ofSeconds(10);
+    private static final long MAX_SPACE_PROBE_SIZE_BYTES = 128 << 20;
+
+    private final Daemon daemon;
     private volatile @Nullable ProbeRun lastProbe;
+    private volatile @Nullable FreeSpace freeSpace;
 
     public ClamdScanner(SocketAddress address) {
-        this.address = address;
+        this(new Daemon(address, Daemon.DEFAULT_SCAN_TIMEOUT));
+    }
+
+    public ClamdScanner(Daemon daemon) {
+        this.daemon = daemon;
+    }
+
+    /** A scan can take minutes, and a virus is not refused. */
+    @Override
+    public boolean needsScan(Envelope envelope) {
+        return !envelope.getIsBeforeReply();
     }
 
     @Override
     public void scanMessage(Envelope envelope, Body body, Verdicts verdicts) throws IOException {
+        ContainerFinder.Result content = ContainerFinder.findContainers(body);
+        if (content.hasAttachment() && awaitMissingOptions().isEmpty()) {
+            // The message, its decoded attachment and the unpacked files exist together.
+            requireFreeSpace(2 * body.getSizeBytes() + content.inflatedBytes());
+        }
         String alert = findAlert(body, () -> {
             var _ = startProbesIfDue();
         });
@@ -58,21 +80,68 @@ public final class ClamdScanner implements ExternalScanner {
                     || alert.startsWith(ClamdProbe.ENCRYPTION_ALERT_PREFIX);
             status = (isSkipped ? "Unscanned (" : "Infected (") + alert + ")";
         } else {
-            List<String> missingOptions = awaitMissingOptions();
-            status = missingOptions.isEmpty()
-                    ? "Clean"
-                    : "Unverified (clamd lacks %s)".formatted(String.join(", ", missingOptions));
-            if (missingOptions.contains(ClamdProbe.LIMIT_OPTION) && body.getSizeBytes() > ASSUMED_MAX_FILE_SIZE_BYTES) {
-                verdicts.markUnsafe();
-            }
+            status = describeScanWithoutAlert(body, content.containers(), verdicts);
         }
         verdicts.setField(Verdicts.Field.VIRUS_STATUS, status);
+    }
+
+    private String describeScanWithoutAlert(Body body, Set<Container> containers, Verdicts verdicts)
+            throws IOException {
+        List<String> missingOptions = awaitMissingOptions();
+        for (Container container : containers) {
+            if (container.support == Container.Support.NONE
+                    || (container.support == Container.Support.PROBED
+                            && missingOptions.isEmpty()
+                            && findProbeAlert(ClamdProbe.createRarMessage()) == null)) {
+                verdicts.markUnsafe();
+                return "Unscanned (clamd cannot unpack %s)".formatted(container.label);
+            }
+        }
+        if (missingOptions.contains(ClamdProbe.LIMIT_OPTION) && body.getSizeBytes() > ASSUMED_MAX_FILE_SIZE_BYTES) {
+            verdicts.markUnsafe();
+        }
+        if (!missingOptions.isEmpty()) {
+            return "Unverified (clamd lacks %s)".formatted(String.join(", ", missingOptions));
+        }
+        return containers.isEmpty()
+                ? "Clean"
+                : "Unverified (clamd may skip files in %s)"
+                        .formatted(containers.iterator().next().label);
+    }
+
+    /**
+     * clamd answers OK for a file that does not fit in its temporary directory. The probe precedes the scan, because
+     * clamd caches that answer.
+     */
+    private void requireFreeSpace(long neededBytes) throws IOException {
+        long sizeBytes = Math.min(neededBytes, MAX_SPACE_PROBE_SIZE_BYTES);
+        long startNanos = System.nanoTime();
+        FreeSpace known = freeSpace;
+        if (known != null
+                && known.sizeBytes() >= sizeBytes
+                && startNanos - known.probeNanos() < SPACE_PROBE_INTERVAL.toNanos()) {
+            return;
+        }
+        if (findProbeAlert(ClamdProbe.createSpaceMessage(sizeBytes)) == null) {
+            LOGGER.warn("{} cannot write sizeBytes={} to its TemporaryDirectory", this, sizeBytes);
+            throw new IOException("clamd lacks temporary space for sizeBytes=" + sizeBytes);
+        }
+        freeSpace = new FreeSpace(sizeBytes, startNanos);
+    }
+
+    private @Nullable String findProbeAlert(String message) throws IOException {
+        return findAlert(Body.wrap(message.getBytes(UTF_8)), () -> {});
+    }
+
+    @Override
+    public Duration getScanTimeout() {
+        return daemon.getScanTimeout();
     }
 
     @Override
     public void pingDaemon() throws IOException {
         try {
-            DaemonCall.expectPong(address, "zPING\0");
+            daemon.expectPong("zPING\0");
         } catch (IOException failure) {
             // The daemon may restart with other options.
             lastProbe = null;
@@ -82,7 +151,7 @@ public final class ClamdScanner implements ExternalScanner {
 
     @Override
     public String toString() {
-        return "clamd at " + address;
+        return "clamd at " + daemon;
     }
 
     /** The probes count toward the time of a scan, so they run concurrently with it, and all scans share them. */
@@ -140,7 +209,7 @@ public final class ClamdScanner implements ExternalScanner {
     /** Completes with the option of {@code probe} if clamd lacks it. */
     private Future<Optional<String>> startProbe(ClamdProbe probe) {
         FutureTask<Optional<String>> task = new FutureTask<>(() -> {
-            String alert = findAlert(Body.wrap(probe.message().getBytes(UTF_8)), () -> {});
+            String alert = findProbeAlert(probe.message());
             return alert != null && alert.startsWith(probe.alertPrefix())
                     ? Optional.empty()
                     : Optional.of(probe.option());
@@ -151,7 +220,7 @@ public final class ClamdScanner implements ExternalScanner {
 
     /** Returns the name of the virus or heuristic alert, or null if clamd answers OK. */
     private @Nullable String findAlert(Body body, Runnable connectListener) throws IOException {
-        String response = DaemonCall.sendRequest(address, DaemonCall.computeTimeoutMillis(body), output -> {
+        String response = daemon.sendScanRequest(body, output -> {
             connectListener.run();
             output.write("zINSTREAM\0".getBytes(UTF_8));
             output.write(ByteBuffer.allocate(Integer.BYTES)

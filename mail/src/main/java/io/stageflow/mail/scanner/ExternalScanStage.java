@@ -8,13 +8,16 @@ import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.ScannerFindings;
 import io.stageflow.mail.score.Verdicts;
 import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Adds the findings of external scanners to an envelope. Every scanner reads every message. */
+/** Adds the findings of external scanners to an envelope. Every scanner reads every message once. */
 public final class ExternalScanStage implements StatelessStage<Envelope, Envelope> {
     private static final Logger LOGGER = LoggerFactory.getLogger(ExternalScanStage.class);
 
@@ -36,11 +39,24 @@ public final class ExternalScanStage implements StatelessStage<Envelope, Envelop
     @Override
     public Envelope processItem(Envelope envelope, Body body) throws Exception {
         Verdicts verdicts = Verdicts.createForScanners();
+        verdicts.applyFindings(envelope.getFindings());
         for (ExternalScanner scanner : scanners) {
-            scanMessage(scanner, envelope, body, verdicts);
+            if (scanner.needsScan(envelope)) {
+                scanMessage(scanner, envelope, body, verdicts);
+            }
         }
         consecutiveCrashCount.set(0);
         return envelope.toBuilder().setFindings(verdicts.toFindings()).build();
+    }
+
+    /** Whether a scanner has not seen the message. */
+    public boolean needsScan(Envelope envelope) {
+        return scanners.stream().anyMatch(scanner -> scanner.needsScan(envelope));
+    }
+
+    @Override
+    public Envelope addRequestId(Envelope envelope, Supplier<String> requestId) {
+        return envelope.toBuilder().setScanId(requestId.get()).build();
     }
 
     @Override
@@ -53,6 +69,12 @@ public final class ExternalScanStage implements StatelessStage<Envelope, Envelop
     @Override
     public boolean isBlocking() {
         return true;
+    }
+
+    /** Exceeds the daemons' timeouts by the default, which covers the lookups and probes. */
+    @Override
+    public Duration getTimeout() {
+        return scanners.stream().map(ExternalScanner::getScanTimeout).reduce(DEFAULT_TIMEOUT, Duration::plus);
     }
 
     @Override
@@ -84,18 +106,21 @@ public final class ExternalScanStage implements StatelessStage<Envelope, Envelop
             try {
                 scanner.scanMessage(envelope, body, verdicts);
                 return;
+            } catch (ClosedByInterruptException interruption) {
+                // A ping from the interrupted thread would fail too, although the daemon may be healthy.
+                throw interruption;
             } catch (IOException failure) {
                 checkDaemons();
                 if (isAvailable()) {
                     // Rspamd answers the ping through another worker, or through the crashed one's replacement.
-                    if (failure instanceof DaemonCall.NoResponseException && crashCount < MAX_CONSECUTIVE_CRASH_COUNT) {
+                    if (failure instanceof Daemon.NoResponseException && crashCount < MAX_CONSECUTIVE_CRASH_COUNT) {
                         // The scans that one crash interrupts count once.
                         consecutiveCrashCount.compareAndSet(crashCount, crashCount + 1);
                         throw new ServiceCrashException("a worker of scanner=" + scanner + " stopped during the scan");
                     }
                     throw failure;
                 }
-                if (DaemonCall.isAbortedCall(failure)) {
+                if (Daemon.isAbortedCall(failure)) {
                     throw new ServiceCrashException("scanner=" + scanner + " stopped during the scan");
                 }
             }

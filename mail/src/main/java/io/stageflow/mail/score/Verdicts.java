@@ -1,9 +1,11 @@
 package io.stageflow.mail.score;
 
 import com.google.protobuf.ByteString;
+import io.stageflow.mail.mailbox.StoredMessages;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.ScannerFindings;
+import io.stageflow.mail.proto.SmtpAction;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ public final class Verdicts {
         SPAM_FLAG("X-Spam-Flag"),
         VIRUS_STATUS("X-Virus-Status"),
         RSPAMD_STATUS("X-Rspamd-Status"),
+        RSPAMD_RESULT("X-Rspamd-Result"),
         AUTHENTICATION_RESULTS("Authentication-Results"),
         RECEIVED_SPF("Received-SPF");
 
@@ -44,6 +47,7 @@ public final class Verdicts {
     private double score = Double.NaN;
     private boolean isSpam;
     private boolean isUnsafe;
+    private SmtpAction smtpAction = SmtpAction.ACCEPT;
     private @Nullable Signature signature;
     private List<Long> attachmentOffsets = List.of();
 
@@ -64,6 +68,10 @@ public final class Verdicts {
     /** Returns empty verdicts for the external scanners, whose findings {@link #toFindings} then returns. */
     public static Verdicts createForScanners() {
         return new Verdicts("");
+    }
+
+    public void setSmtpAction(SmtpAction smtpAction) {
+        this.smtpAction = smtpAction;
     }
 
     public static String formatStatus(boolean isSpam, double score) {
@@ -88,18 +96,29 @@ public final class Verdicts {
     }
 
     public ScannerFindings toFindings() {
-        ScannerFindings.Builder findings =
-                ScannerFindings.newBuilder().setIsUnsafe(isUnsafe).setIsSpam(isSpam);
-        fieldValues.forEach((field, value) -> findings.putFieldValues(field.name(), value));
+        ScannerFindings.Builder findings = ScannerFindings.newBuilder()
+                .setIsUnsafe(isUnsafe)
+                .setIsSpam(isSpam)
+                .setSmtpAction(smtpAction);
+        fieldValues.forEach((field, value) -> {
+            if (field == Field.RSPAMD_RESULT) {
+                findings.setRspamdResult(value);
+            } else {
+                findings.putFieldValues(field.name(), value);
+            }
+        });
         return (Double.isNaN(score) ? findings : findings.setScore(score)).build();
     }
 
-    void applyFindings(ScannerFindings findings) {
+    public void applyFindings(ScannerFindings findings) {
         isUnsafe |= findings.getIsUnsafe();
         if (findings.hasScore()) {
             setSpamVerdict(findings.getIsSpam(), findings.getScore());
         }
         findings.getFieldValuesMap().forEach((name, value) -> setField(Field.valueOf(name), value));
+        if (!findings.getRspamdResult().isEmpty()) {
+            setField(Field.RSPAMD_RESULT, findings.getRspamdResult());
+        }
     }
 
     void setSignature(@Nullable Signature signature) {
@@ -120,11 +139,15 @@ public final class Verdicts {
 
     public Delivery createDelivery(Envelope envelope) {
         boolean isJunk = isSpam || isUnsafe || signature != null;
-        StringBuilder header = new StringBuilder(64)
-                .append("X-Spam-Status: ")
-                .append(Double.isNaN(score) ? "Unknown, scoring failed" : formatStatus(isJunk, score))
-                .append(signature == null ? "" : " signature=" + signature.name())
-                .append("\r\n");
+        StringBuilder header = new StringBuilder(64);
+        if (Double.isNaN(score)) {
+            header.append(StoredMessages.FALLBACK_STATUS_LINE);
+        } else {
+            header.append("X-Spam-Status: ")
+                    .append(formatStatus(isJunk, score))
+                    .append(signature == null ? "" : " signature=" + signature.name())
+                    .append("\r\n");
+        }
         fieldValues.forEach((field, value) -> header.append(field.headerName)
                 .append(": ")
                 .append(value.isEmpty() ? getDefaultValue(field, isJunk) : value)
@@ -142,6 +165,7 @@ public final class Verdicts {
         return switch (field) {
             case SPAM_FLAG -> isJunk ? "YES" : "NO";
             case VIRUS_STATUS, RSPAMD_STATUS -> "Unscanned";
+            case RSPAMD_RESULT -> "none";
             case AUTHENTICATION_RESULTS -> hostname + "; none";
             case RECEIVED_SPF -> "none (see Authentication-Results)";
         };

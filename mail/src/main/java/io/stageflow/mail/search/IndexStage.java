@@ -1,8 +1,10 @@
 package io.stageflow.mail.search;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
@@ -11,9 +13,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deferred stage that makes delivered mail searchable. One member inverts a range of messages, and two members
@@ -31,6 +38,7 @@ public final class IndexStage implements BatchedDeferredStage {
     private final Duration erasurePeriod;
     private final int batchBytes;
     private final Deque<RangeBuilder> idleBuilders = new ConcurrentLinkedDeque<>();
+    private BiFunction<ByteString, BodyReference, @Nullable CompletableFuture<?>> observer = (_, _) -> null;
 
     /**
      * Creates the stage, whose index owns {@code directory}. Half of {@code memoryBytes} is for the batches in
@@ -55,13 +63,17 @@ public final class IndexStage implements BatchedDeferredStage {
         RangeBuilder builder = Objects.requireNonNullElseGet(idleBuilders.pollFirst(), RangeBuilder::new);
         builder.startRange(partitionId);
         return new DeferredBatch() {
+            private final Map<BodyReference, CompletableFuture<?>> observations = new HashMap<>();
+
             @Override
             public void addOutput(KeyedOutput output, Body body) throws IOException {
+                observeOutput(output, observations);
                 builder.addMessage(output, body);
             }
 
             @Override
             public void addFallback(KeyedOutput output) {
+                observeOutput(output, observations);
                 builder.addUnanalyzed(output);
             }
 
@@ -77,6 +89,7 @@ public final class IndexStage implements BatchedDeferredStage {
 
             @Override
             public List<DeferredStore.Result> finishBatch() throws IOException {
+                observations.values().forEach(CompletableFuture::join);
                 boolean isReusable = getFillRatio() < 2.25;
                 List<DeferredStore.Result> results = builder.finishRange();
                 if (isReusable) {
@@ -85,6 +98,20 @@ public final class IndexStage implements BatchedDeferredStage {
                 return results;
             }
         };
+    }
+
+    /**
+     * Passes the header prefix and the body of each message to {@code observer}, which must not block. If it returns a
+     * future, the range is repeated unless that succeeds. Call it before the stage runs.
+     */
+    public void setObserver(BiFunction<ByteString, BodyReference, @Nullable CompletableFuture<?>> observer) {
+        this.observer = observer;
+    }
+
+    private void observeOutput(KeyedOutput output, Map<BodyReference, CompletableFuture<?>> observations) {
+        var _ = observations.computeIfAbsent(
+                output.body(),
+                body -> observer.apply(IndexOutputs.decodeOutput(output).getHeaderPrefix(), body));
     }
 
     @Override

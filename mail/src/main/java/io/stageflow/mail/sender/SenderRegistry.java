@@ -9,6 +9,7 @@ import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.SenderGossip;
 import io.stageflow.mail.proto.SenderHistory;
 import io.stageflow.mail.proto.SenderRule;
+import io.stageflow.mail.proto.SmtpAction;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.time.InstantSource;
 import java.util.Comparator;
@@ -71,6 +72,15 @@ public final class SenderRegistry {
             }
         });
         startGossip(runtime);
+    }
+
+    /** Counts the mail that Rspamd rejects before the reply as spam, because it never reaches the score stage. */
+    public void recordRejections(GraphRuntime<Envelope> runtime) {
+        runtime.<Envelope, Envelope>addOutputListener(MailGraph.SCAN_STAGE, (input, scanned) -> {
+            if (input.getIsBeforeReply() && scanned.getFindings().getSmtpAction() == SmtpAction.REJECT) {
+                recordVerdict(IpRange.fromBytes(input.getClientAddress().toByteArray()), /* isSpam= */ true);
+            }
+        });
     }
 
     void startGossip(GraphRuntime<?> runtime) {

@@ -5,13 +5,19 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.graph.Upload;
+import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEvent;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.ScannerFindings;
+import io.stageflow.mail.proto.SmtpAction;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +34,10 @@ final class MailTransaction {
     private static final int MAX_MAILBOX_LIST_SIZE_BYTES = 400 * 1024;
 
     private static final int KEY_OVERHEAD_BYTES = 4;
+
+    /** Three times Rspamd's own limit for a scan. */
+    private static final int SCAN_TIMEOUT_SECONDS = 24;
+
     private static final CompletableFuture<Void> READY = CompletableFuture.allOf();
 
     private final SessionContext context;
@@ -119,7 +129,11 @@ final class MailTransaction {
         if (!hasContent()) {
             envelope.setReceivedEpochMillis(System.currentTimeMillis());
             buffer.writeBytes(context.traceHeaders()
-                    .formatHeaders(client, mail.reversePath(), envelope.getReceivedEpochMillis()));
+                    .formatHeaders(
+                            client,
+                            mail.reversePath(),
+                            envelope.getRecipientsList(),
+                            envelope.getReceivedEpochMillis()));
             headerSizeBytes = buffer.readableBytes();
         }
         return buffer;
@@ -148,18 +162,50 @@ final class MailTransaction {
         return refusal;
     }
 
+    /** Runs Rspamd on the complete message. The caller passes the result to {@link #applyFindings}. */
+    CompletableFuture<Envelope> startScan() {
+        // The queue id is a position in the message log, which a refused message never has.
+        String scanId = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+        Envelope input = buildEnvelope().toBuilder()
+                .setIsBeforeReply(true)
+                .setScanId(scanId)
+                .build();
+        return upload.<Envelope, Envelope>screenRequest(MailGraph.SCAN_STAGE, input)
+                .orTimeout(SCAN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Refuses the message, or keeps {@code findings} so that Rspamd does not scan it again. */
+    void applyFindings(ScannerFindings findings) {
+        envelope.setFindings(findings);
+        if (findings.getRspamdResult().isEmpty()) {
+            refuseMessage(Reply.SCANNER_UNAVAILABLE);
+        } else if (findings.getSmtpAction() != SmtpAction.ACCEPT) {
+            refuseMessage(
+                    findings.getSmtpAction() == SmtpAction.REJECT ? Reply.CONTENT_REJECTED : Reply.CONTENT_DEFERRED);
+        }
+    }
+
+    /** Returns Rspamd's result for the event log, or an empty string. */
+    String describeScan() {
+        String result = envelope.getFindings().getRspamdResult();
+        return result.isEmpty() ? "" : "; Rspamd: " + result.replace("\r\n", "");
+    }
+
+    private Envelope buildEnvelope() {
+        return envelope.setReversePath(mail.reversePath())
+                .setClientAddress(
+                        UnsafeByteOperations.unsafeWrap(client.address().getAddress()))
+                .setHeloName(client.heloName())
+                .setBodySizeBytes(bodySizeBytes)
+                .build();
+    }
+
     CompletableFuture<String> commit() {
         releasePermits();
         context.recipientResolver().recordMessage(mailboxes.values(), bodySizeBytes);
         List<String> recipients = listRecipients();
-        CompletableFuture<String> queueId = upload.commit(
-                List.copyOf(mailboxes.keySet()),
-                envelope.setReversePath(mail.reversePath())
-                        .setClientAddress(
-                                UnsafeByteOperations.unsafeWrap(client.address().getAddress()))
-                        .setHeloName(client.heloName())
-                        .setBodySizeBytes(bodySizeBytes)
-                        .build());
+        String scanDescription = describeScan();
+        CompletableFuture<String> queueId = upload.commit(List.copyOf(mailboxes.keySet()), buildEnvelope());
         queueId.whenComplete((id, failure) -> {
             boolean isRefused = failure != null && queueId.exceptionNow() instanceof RequestNotStoredException;
             String failureText = isRefused ? Reply.NOT_READY.getLine() : "No reply; the message may be delivered";
@@ -169,7 +215,7 @@ final class MailTransaction {
                             client.address(),
                             mail.reversePath(),
                             recipients,
-                            id != null ? "Queued as " + id : failureText);
+                            id != null ? "Queued as " + id + scanDescription : failureText);
         });
         return queueId;
     }

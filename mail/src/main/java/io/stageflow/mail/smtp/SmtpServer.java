@@ -63,6 +63,9 @@ public final class SmtpServer implements AutoCloseable {
         this.admission = new SenderAdmission(senders, source, settings.maxConnectionCount(), System::nanoTime);
         this.localAddress = settings.listenAddress();
         senders.attachRuntime(runtime);
+        if (settings.scansBeforeReply()) {
+            senders.recordRejections(runtime);
+        }
         admission.registerMetrics(metrics);
         metrics.registerGauge(
                 "smtp_sender_histories", "Addresses and networks with a reputation", senders::getHistoryCount);

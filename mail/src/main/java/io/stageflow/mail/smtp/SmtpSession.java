@@ -10,10 +10,12 @@ import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.events.MailEvent;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.ScannerFindings;
 import io.stageflow.mail.sender.SenderAdmission;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,8 +80,12 @@ final class SmtpSession {
     }
 
     private void recordRefusal(Reply reply, List<String> recipients) {
+        recordRefusal(reply.getLine(), recipients);
+    }
+
+    private void recordRefusal(String result, List<String> recipients) {
         hasUncountedRefusal = true;
-        context.events().recordEvent(MailEvent.Kind.REFUSED, clientAddress, reversePath, recipients, reply.getLine());
+        context.events().recordEvent(MailEvent.Kind.REFUSED, clientAddress, reversePath, recipients, result);
     }
 
     private void countRefusedMessage() {
@@ -322,14 +328,14 @@ final class SmtpSession {
 
     private void endMessage(MailTransaction message) {
         if (message.getRefusal() != null || !message.hasUnexpandedAlias()) {
-            endTransaction(message);
+            scanMessage(message);
             return;
         }
         connection.awaitResult(
                 context.recipientResolver().expandAlias(message.listRecipients().getFirst()),
                 accounts -> {
                     message.addMailboxes(accounts);
-                    endTransaction(message);
+                    scanMessage(message);
                 },
                 () -> {
                     message.refuseMessage(Reply.DIRECTORY_UNAVAILABLE);
@@ -337,11 +343,30 @@ final class SmtpSession {
                 });
     }
 
+    private void scanMessage(MailTransaction message) {
+        if (message.getRefusal() != null || !context.settings().scansBeforeReply()) {
+            endTransaction(message);
+            return;
+        }
+        Consumer<ScannerFindings> findingsHandler = findings -> {
+            message.applyFindings(findings);
+            if (message.getRefusal() != null) {
+                // The scan has used the sender's share, as a commit would.
+                permit.recordCommit(1);
+            }
+            endTransaction(message);
+        };
+        connection.awaitResult(
+                message.startScan(),
+                scanned -> findingsHandler.accept(scanned.getFindings()),
+                () -> findingsHandler.accept(ScannerFindings.getDefaultInstance()));
+    }
+
     private void endTransaction(MailTransaction message) {
         Reply refusal = message.getRefusal();
         temporaryRefusal = null;
         if (refusal != null) {
-            recordRefusal(refusal, message.listRecipients());
+            recordRefusal(refusal.getLine().strip() + message.describeScan(), message.listRecipients());
             sendTransactionReply(refusal);
         } else {
             hasUncountedRefusal = false;

@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * The settings of an {@link SmtpServer}. {@code hostname} appears in the greeting and in Received headers. Connections
- * from {@code loadBalancers}, and no others, start with a PROXY protocol header.
+ * from {@code loadBalancers}, and no others, start with a PROXY protocol header. With {@code scansBeforeReply}, the
+ * graph's scan stage decides the reply to a message.
  */
 public record SmtpSettings(
         InetSocketAddress listenAddress,
@@ -14,9 +15,20 @@ public record SmtpSettings(
         long maxMessageSizeBytes,
         int maxConnectionCount,
         List<IpRange> trustedRelays,
-        List<IpRange> loadBalancers) {
+        List<IpRange> loadBalancers,
+        boolean scansBeforeReply) {
     public static final long DEFAULT_MAX_MESSAGE_SIZE_BYTES = 50L << 20;
     public static final int DEFAULT_MAX_CONNECTION_COUNT = 10_000;
+
+    public SmtpSettings(
+            InetSocketAddress listenAddress,
+            String hostname,
+            long maxMessageSizeBytes,
+            int maxConnectionCount,
+            List<IpRange> trustedRelays,
+            List<IpRange> loadBalancers) {
+        this(listenAddress, hostname, maxMessageSizeBytes, maxConnectionCount, trustedRelays, loadBalancers, false);
+    }
 
     public SmtpSettings {
         trustedRelays = List.copyOf(trustedRelays);

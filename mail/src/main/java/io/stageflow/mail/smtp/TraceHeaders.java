@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
 import java.util.Locale;
 
 /** Formats the Return-Path and Received headers (RFC 5321 4.4). Owned by one event loop. */
@@ -43,7 +44,8 @@ final class TraceHeaders {
         return SEPARATOR_FIELD.length;
     }
 
-    byte[] formatHeaders(Client client, String reversePath, long epochMillis) {
+    /** Names the recipient only if there is one, because all recipients get the same bytes. */
+    byte[] formatHeaders(Client client, String reversePath, List<String> recipients, long epochMillis) {
         if (epochMillis / 1000 != formattedEpochSecond) {
             formattedEpochSecond = epochMillis / 1000;
             formattedDate = DATE_FORMAT.format(Instant.ofEpochMilli(epochMillis));
@@ -51,7 +53,9 @@ final class TraceHeaders {
         return ("Return-Path: <" + reversePath + ">\r\nReceived: from " + client.heloName()
                         + (client.address() instanceof Inet6Address ? " ([IPv6:" : " ([")
                         + NetUtil.toAddressString(client.address())
-                        + "])\r\n\tby " + hostname + " with " + client.protocol() + "; " + formattedDate + "\r\n")
+                        + "])\r\n\tby " + hostname + " with " + client.protocol()
+                        + (recipients.size() == 1 ? " for <" + recipients.getFirst() + ">; " : "; ") + formattedDate
+                        + "\r\n")
                 .getBytes(UTF_8);
     }
 }

@@ -4,11 +4,13 @@ import static io.stageflow.mail.mailbox.InterceptingClient.runBefore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.InterceptingClient;
+import io.stageflow.mail.mailbox.StoredMessages;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.mailbox.stage.MailboxStage;
 import io.stageflow.mail.proto.Delivery;
@@ -55,6 +57,21 @@ class RetentionSweeperTest {
         runSweep("Trash 7", 108, 108, 108);
 
         assertThat(client.readState(folderId).getState().getMessageCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void keepsAFallbackInJunkButNotInAnotherFolder() {
+        for (String headerPrefix : List.of("X-Spam-Status: Yes, score=9.0\r\n", StoredMessages.FALLBACK_STATUS_LINE)) {
+            Delivery.Builder delivery = Delivery.newBuilder().setHeaderPrefix(ByteString.copyFromUtf8(headerPrefix));
+            runtime.submitRequest(List.of(MAILBOX), delivery.build(), new byte[1]);
+            runtime.submitRequest(List.of(MAILBOX), delivery.setIsJunk(true).build(), new byte[1]);
+        }
+        runSweep("INBOX 7,Junk 7", 100, 100, 100);
+        runSweep("INBOX 7,Junk 7", 108, 108, 108);
+
+        assertThat(countMessages()).isOne();
+        assertThat(client.readMessages(Folders.JUNK.getFolderId(), List.of(2L)).getMessagesList())
+                .hasSize(1);
     }
 
     @Test

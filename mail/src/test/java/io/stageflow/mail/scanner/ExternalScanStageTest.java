@@ -225,7 +225,7 @@ class ExternalScanStageTest {
         Files.writeString(serverDirectory.resolve("rules.lua"), """
                 rspamd_config.ENVELOPE_MATCHES = {score = 9, callback = function(task)
                   return tostring(task:get_from_ip()) == '192.0.2.7' and task:get_helo() == 'client.test'
-                    and task:get_hostname() == 'verified.test'
+                    and task:get_hostname() == 'verified.test' and task:get_queue_id() == '1-2-3'
                     and task:get_from('smtp')[1].addr == 'j?rg@xn--bcher-kva.test' and #task:get_recipients('smtp') == 2
                 end}
                 rspamd_config:register_symbol({name = 'GREYLIST_CHECK', type = 'prefilter', callback = function(task)
@@ -260,10 +260,13 @@ class ExternalScanStageTest {
             Awaitility.await().atMost(Duration.ofMinutes(1)).ignoreExceptions().untilAsserted(scanner::pingDaemon);
             Envelope otherSender = ENVELOPE.toBuilder().setReversePath("").build();
             for (String text : List.of("text", "defer", SPAM_TEXT)) {
-                assertThat(scanText(stage, ENVELOPE, text).lines())
+                assertThat(scanText(stage, stage.addRequestId(ENVELOPE, () -> "1-2-3"), text)
+                                .lines())
                         .containsExactly(
                                 "Junk X-Spam-Status: Yes, score=9.0",
                                 "X-Rspamd-Status: Yes, score=9.0",
+                                "X-Rspamd-Result: add header; id=1-2-3;",
+                                " ENVELOPE_MATCHES(9.0)",
                                 "Authentication-Results: mx.test;",
                                 "\tspf=fail");
                 assertThat(scanText(stage, otherSender, text))

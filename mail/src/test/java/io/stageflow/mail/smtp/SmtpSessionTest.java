@@ -100,7 +100,7 @@ class SmtpSessionTest {
                 session.runtime.listRequests().getFirst();
         assertThat(new String(request.body(), UTF_8))
                 .startsWith(
-                        "Return-Path: <jörg@example.org>\r\nReceived: from a?X-Spam:??no? ([192.0.2.7])\r\n\tby mx.example.test with UTF8SMTP; ")
+                        "Return-Path: <jörg@example.org>\r\nReceived: from a?X-Spam:??no? ([192.0.2.7])\r\n\tby mx.example.test with UTF8SMTP for <")
                 .endsWith(" +0000\r\n");
         assertThat(request.input().getBodySizeBytes()).isEqualTo(request.body().length);
     }

@@ -196,6 +196,8 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             case START_TRANSFER ->
                 new RecordedTransfers(state, command.getEpochSeconds()).startTransfer(writer, command, reply);
             case DETACH_FROM_SOURCE -> new FolderImporter(state, writer).detachMessages(messages);
+            case REPLACE_VERDICT ->
+                VerdictReplacement.replaceVerdict(state, writer, messages, command.getReplaceVerdict());
             case ABORT_COPY -> new MessageCopies(state).abortCopy(writer, command.getAbortCopy(), reply);
             case PREPARE_UID_BASE, COMMIT_UID_BASE -> writer.uidValidity.applyRenumbering(command);
             case UID_VALIDITY_FLOOR -> writer.uidValidity.applyFloor(command);

@@ -107,6 +107,21 @@ record MessageCopies(KeyedState state) {
         changeCopyCount(message, -1);
     }
 
+    boolean hasOtherCopy(StoredMessage message) {
+        return state.get(createCountKey(message)) != null;
+    }
+
+    /** Frees the output and the index entry of a message that no folder has. */
+    void retractOutput(StoredMessage message) {
+        byte[] retraction = IndexOutputs.encodeExpunged(message.getSequence());
+        if (state.getStageVersion() == 1) {
+            state.emitOutput(retraction, StoredMessages.getBodyReference(message));
+        } else {
+            state.emitOutput(retraction, BodyReference.EMPTY);
+            state.deleteOutput(message.getSequence());
+        }
+    }
+
     private void changeCopyCount(StoredMessage message, int difference) {
         byte[] entryKey = createCountKey(message);
         byte[] value = state.get(entryKey);
@@ -118,13 +133,7 @@ record MessageCopies(KeyedState state) {
         } else if (additionalCount == 0) {
             state.delete(entryKey);
         } else {
-            byte[] retraction = IndexOutputs.encodeExpunged(message.getSequence());
-            if (state.getStageVersion() == 1) {
-                state.emitOutput(retraction, StoredMessages.getBodyReference(message));
-            } else {
-                state.emitOutput(retraction, BodyReference.EMPTY);
-                state.deleteOutput(message.getSequence());
-            }
+            retractOutput(message);
             state.releaseBody(StoredMessages.getBodyReference(message));
         }
     }

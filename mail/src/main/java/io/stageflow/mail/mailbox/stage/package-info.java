@@ -18,6 +18,7 @@
  * <p>Version 4 starts where {@code MailboxVersions.hasVersion4} is true.
  *
  * <p>Version 4 records a large COPY or MOVE before its first batch ({@code RecordedTransfers}), and each imported file
- * ({@code ImportedFileTable}) instead of the absent source UIDs.
+ * ({@code ImportedFileTable}) instead of the absent source UIDs. It replaces fallback verdicts (see
+ * {@code VerdictReplacement}), and deletes a registry note that becomes empty.
  */
 package io.stageflow.mail.mailbox.stage;
