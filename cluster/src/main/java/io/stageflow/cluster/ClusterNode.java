@@ -96,7 +96,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         KeyedStateMachine stateMachine =
                 new KeyedStateMachine(graph, initialMap.partitioning(), environment.getMetrics());
         groups = new MicroRaftGroups(environment, rpc, membership, stateMachine, new MapStateMachine());
-        log = new ReplicatedLog(environment, rpc, membership);
+        log = new ReplicatedLog(environment, rpc, membership, this::isDemoted);
         KeyWatchers watchers = new KeyWatchers(environment, rpc, membership, groups, stateMachine);
         keyedClient = new PartitionClient(environment, membership, groups, log, watchers, stateMachine, graph);
         attempts = new AttemptJournal(environment);
@@ -237,6 +237,12 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     public CompletableFuture<List<StreamGaps>> listStreamGaps() {
         return CompletableFuture.supplyAsync(() -> log.getInventory().listGaps(), environment.getEventLoop())
                 .thenCompose(Function.identity());
+    }
+
+    private boolean isDemoted(int copysetId, int nodeId) {
+        return groups.listReplicaStatuses().stream()
+                .noneMatch(status -> status.voterIds().contains(nodeId)
+                        && membership.getMap().getGroupCopyset(status.groupId()).copysetId() == copysetId);
     }
 
     /** Whether this node is in service in the copyset and holds all data of its slot. */

@@ -103,7 +103,7 @@ public final class DeliveryRouter {
     private final Set<PartitionQueue> lingeringQueues = new LinkedHashSet<>();
     private final Set<PartitionQueue> urgentQueues = new LinkedHashSet<>();
 
-    /** The newest floor of each node, by the count of floors that had been announced when it was. */
+    /** The newest floors, by the count of floors that had been announced when each was. */
     private final TreeMap<Integer, StreamKey> floors = new TreeMap<>();
 
     /** The partitions whose oldest delivery is older than {@link #STALL_REFUSAL_NANOS}. */
@@ -190,14 +190,15 @@ public final class DeliveryRouter {
         }
     }
 
-    /**
-     * Tells each partition, with the next delivery to it, that the streams of {@code floor.nodeId()} below
-     * {@code floor} are closed.
-     */
-    public void announceFloor(StreamId floor) {
-        int floorCount = floors.isEmpty() ? 1 : floors.lastKey() + 1;
-        floors.values().removeIf(other -> other.getNodeId() == floor.nodeId() && other.getEpoch() <= floor.epoch());
-        floors.put(floorCount, PartitionLayout.encodeStreamId(floor));
+    /** Replaces the floors that each partition gets with the next delivery to it. See {@code closeStream}. */
+    public void announceFloors(List<StreamId> newFloors) {
+        if (!newFloors.isEmpty()) {
+            int floorCount = floors.isEmpty() ? 0 : floors.lastKey();
+            floors.clear();
+            for (StreamId floor : newFloors) {
+                floors.put(++floorCount, PartitionLayout.encodeStreamId(floor));
+            }
+        }
     }
 
     /**

@@ -2,6 +2,7 @@ package io.stageflow.cluster.log;
 
 import io.stageflow.cluster.log.proto.AppendRequest;
 import io.stageflow.cluster.log.proto.AppendResponse;
+import io.stageflow.cluster.log.proto.ExclusionUpdate;
 import io.stageflow.cluster.log.proto.InventoryRequest;
 import io.stageflow.cluster.log.proto.InventoryResponse;
 import io.stageflow.cluster.log.proto.ListRequest;
@@ -31,6 +32,8 @@ public final class LogMethods {
             new RpcMethod<>(23, "log-scan", StreamState.parser(), ScanResponse.parser()).asReplaceable();
     public static final RpcMethod<ListRequest, ListResponse> LIST =
             new RpcMethod<>(24, "log-list", ListRequest.parser(), ListResponse.parser());
+    public static final RpcMethod<ExclusionUpdate, ExclusionUpdate> EXCLUDE =
+            new RpcMethod<>(27, "log-exclude", ExclusionUpdate.parser(), ExclusionUpdate.parser());
 
     public static final RpcMethod<InventoryRequest, InventoryResponse> INVENTORY =
             new RpcMethod<>(30, "log-inventory", InventoryRequest.parser(), InventoryResponse.parser());

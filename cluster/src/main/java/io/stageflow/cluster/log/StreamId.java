@@ -1,7 +1,14 @@
 package io.stageflow.cluster.log;
 
-/** A stream of one writer. The epochs of a node increase and are never reused. */
+/** A stream of one writer. The epochs of a node are never reused, and those of one process increase. */
 public record StreamId(int nodeId, long epoch) implements Comparable<StreamId> {
+    /** The epochs from here on need not exceed those of the node's earlier processes. Lower ones do. */
+    public static final long MIN_UNORDERED_EPOCH = 1L << 62;
+
+    public static boolean isUnordered(long epoch) {
+        return epoch >= MIN_UNORDERED_EPOCH;
+    }
+
     @Override
     public int compareTo(StreamId other) {
         return nodeId != other.nodeId ? Integer.compare(nodeId, other.nodeId) : Long.compare(epoch, other.epoch);

@@ -54,8 +54,9 @@ public interface StreamRecovery {
     CompletableFuture<StreamScan> fenceAndScanStream(StreamId streamId);
 
     /**
-     * Closes a fenced stream whose deliverable records are all applied. Returns the writer's floor: every stream of
-     * that node with a lower epoch is closed or never acknowledged a record. Returns 0 if no floor is known.
+     * Closes a fenced stream whose deliverable records are all applied. Returns the floors that this node can announce.
+     * A floor above an unordered epoch says that the stream directly below it is closed. Any other says that every
+     * stream of the node with a lower epoch is closed or never acknowledged a record.
      */
-    CompletableFuture<Long> closeStream(StreamId streamId);
+    CompletableFuture<List<StreamId>> closeStream(StreamId streamId);
 }

@@ -22,6 +22,7 @@
  * F0 05                                                          -> start of the last erasure pass, in epoch millis(8)
  * F0 06 copysetId(4) variant(1) nodeId(4) epoch(8) sequence(8)   -> digest(8) of the block that starts there
  * F0 12 segmentId(4)                                             -> 1 + nanoseconds(8) for which a read error has hidden entries
+ * F0 20                                                          -> StoredExclusions
  * }</pre>
  *
  * <p>Without the byte after the position, the digests and end offsets are missing, and a start computes them.

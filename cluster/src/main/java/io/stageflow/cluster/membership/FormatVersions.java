@@ -22,8 +22,11 @@ public final class FormatVersions {
     /** Raft logs with committed entries that are neither applied nor repeated by a checkpoint. */
     public static final int LAGGING_APPLY = 6;
 
+    /** Exclusions in the message log, and streams that are closed individually because their epochs are unordered. */
+    public static final int LOG_EXCLUSIONS = 7;
+
     /** The highest version that this build reads. */
-    public static final int NEWEST = LAGGING_APPLY;
+    public static final int NEWEST = LOG_EXCLUSIONS;
 
     private FormatVersions() {}
 }

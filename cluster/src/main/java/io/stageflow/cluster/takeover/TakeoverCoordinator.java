@@ -250,9 +250,9 @@ public final class TakeoverCoordinator implements DurableSource.Takeovers {
     }
 
     private CompletableFuture<Integer> closeStream(StreamId streamId) {
-        return recovery.closeStream(streamId).thenApply(floorEpoch -> {
+        return recovery.closeStream(streamId).thenApply(floors -> {
             LOGGER.info("Closed streamId={}", streamId);
-            context.router().announceFloor(new StreamId(streamId.nodeId(), floorEpoch));
+            context.router().announceFloors(floors);
             return 0;
         });
     }

@@ -5,6 +5,7 @@ import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /**
@@ -33,18 +34,13 @@ final class AlternatingOutages {
 
     /** Does nothing while an earlier sequence runs. */
     void startOutages(SimulatedMachine<Client> third) {
-        List<Copyset> copysets = third.isRunning()
-                ? third.getNode().node.getMembership().getMap().listCopysets(third.getNodeId())
-                : List.of();
-        if (isActive || copysets.isEmpty()) {
+        Optional<Copyset> copyset = isActive ? Optional.empty() : cluster.drawCopyset(third, random);
+        if (copyset.isEmpty()) {
             return;
         }
         isActive = true;
-        cluster.machines
-                .listRunningNodes()
-                .forEach(client ->
-                        client.node.getAdministration().setDemotionDelay(ScenarioCluster.SHORT_DEMOTION_DELAY));
-        List<Integer> otherIds = copysets.get(random.nextInt(copysets.size())).nodeIds().stream()
+        cluster.shortenDemotionDelay();
+        List<Integer> otherIds = copyset.get().nodeIds().stream()
                 .filter(nodeId -> nodeId != third.getNodeId())
                 .toList();
         int firstIndex = random.nextInt(2);

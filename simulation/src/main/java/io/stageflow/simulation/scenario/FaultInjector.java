@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Injects a random subset of the fault kinds at random times.
@@ -52,6 +53,7 @@ final class FaultInjector {
         STORE_STALL,
         REPLACED_WRITER,
         ALTERNATING_OUTAGES,
+        RESTART_DURING_OUTAGE,
         CLONE,
         JOIN,
         DRAIN,
@@ -75,6 +77,7 @@ final class FaultInjector {
     private final ReplacedWriter replacedWriter;
     private final AlternatingOutages alternatingOutages;
 
+    private @Nullable RestartDuringOutage restartDuringOutage;
     private boolean isStopped;
     private int faultCount;
 
@@ -122,6 +125,9 @@ final class FaultInjector {
     int stop() {
         isStopped = true;
         alternatingOutages.stopOutages();
+        if (restartDuringOutage != null) {
+            restartDuringOutage.endOutage();
+        }
         pendingRecoveries.forEach(Runnable::run);
         pendingRecoveries.clear();
         network.clearFaults();
@@ -139,6 +145,7 @@ final class FaultInjector {
                     FAILED_SYNC,
                     PERMANENT_LOSS,
                     ALTERNATING_OUTAGES,
+                    RESTART_DURING_OUTAGE,
                     WRONG_LOSS_DECLARATION -> dataLossGuard.selectMachine(drawnMachine);
             default -> drawnMachine;
         };
@@ -245,6 +252,7 @@ final class FaultInjector {
                 new CloneFault(cluster, nodeId, drawImage(machine), random.nextBoolean()).start(workload::startSession);
             case REPLACED_WRITER -> applyFault(() -> replacedWriter.isolateWriter(machine), () -> {});
             case ALTERNATING_OUTAGES -> applyFault(() -> alternatingOutages.startOutages(machine), () -> {});
+            case RESTART_DURING_OUTAGE -> applyFault(() -> restartDuringOutage(machine), () -> {});
             case JOIN -> applyFault(operator::joinMachine, () -> {});
             case DRAIN -> applyFault(() -> operator.drainMachine(machine), () -> {});
         };
@@ -262,6 +270,17 @@ final class FaultInjector {
             machine.resume();
             network.setNodeIsolated(machine.getNodeId(), false);
         };
+    }
+
+    /** Does nothing while an earlier sequence runs. */
+    private void restartDuringOutage(SimulatedMachine<Client> machine) {
+        if (restartDuringOutage == null || restartDuringOutage.hasEnded()) {
+            cluster.drawCopyset(machine, random).ifPresent(copyset -> {
+                restartDuringOutage =
+                        new RestartDuringOutage(cluster, workload, dataLossGuard, random, machine, copyset);
+                restartDuringOutage.startOutage();
+            });
+        }
     }
 
     private static Runnable applyFault(Runnable fault, Runnable recovery) {

@@ -270,4 +270,17 @@ final class ScenarioCluster {
             simulation.reportFailure("A node halted: " + cause + " nodeId=" + machine.getNodeId(), cause);
         }
     }
+
+    /** Returns one of the copysets that {@code machine} is a member of by its own map, if it runs and has any. */
+    Optional<Copyset> drawCopyset(SimulatedMachine<Client> machine, SplittableRandom random) {
+        List<Copyset> copysets = machine.isRunning()
+                ? machine.getNode().node.getMembership().getMap().listCopysets(machine.getNodeId())
+                : List.of();
+        return copysets.isEmpty() ? Optional.empty() : Optional.of(copysets.get(random.nextInt(copysets.size())));
+    }
+
+    void shortenDemotionDelay() {
+        machines.listRunningNodes()
+                .forEach(client -> client.node.getAdministration().setDemotionDelay(SHORT_DEMOTION_DELAY));
+    }
 }

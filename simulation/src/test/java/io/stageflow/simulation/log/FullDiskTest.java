@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.simulation.SimulatedDisk;
 import io.stageflow.simulation.log.ReferenceStage.Element;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -71,7 +70,6 @@ class FullDiskTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "KB19", message = "awaiting nodes [2]")
     void restartedNodeAcceptsRequestsWhileAPartnerTakesNoWrites() {
         cluster.machines.getMachine(2).getDisk().setCapacityBytes(0);
         cluster.sendRequests(0, List.of("a"), 1, 100);

@@ -15,13 +15,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The message log after a node restarts while partners are down: its progress, and the safety that limits it. */
 class RestartWithoutPartnerTest {
     private static final Duration SETTLING_TIME = Duration.ofSeconds(15);
 
     @Test
-    @ExpectedFailure(issue = "WH1", message = "acknowledgment after the restart")
     void twoMembersStoreRequestsAfterACleanRestartWithoutTheThird() {
         LogCluster cluster = new LogCluster(1, 3);
         stopNodes(cluster, List.of(0));
@@ -35,7 +36,6 @@ class RestartWithoutPartnerTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "WH1", message = "acknowledgment by the restarted node")
     void nodeWithACompleteCopysetAcceptsRequestsAfterARestartWithoutHalfOfItsPartners() {
         LogCluster cluster = new LogCluster(1, 5);
         List<Integer> memberIds = cluster.listMemberIds("a");
@@ -68,7 +68,7 @@ class RestartWithoutPartnerTest {
 
     /** The writer's two copysets have no other common member, and only one of them runs at a time. */
     @Test
-    void wipedWriterWithAnOldClockOpensNoLowerEpochWithTheOtherHalfOfItsPartners() {
+    void wipedWriterWithAnOldClockLosesNoRequestUnderALowerEpoch() {
         LogCluster cluster = new LogCluster(1, 5);
         List<Integer> firstMemberIds = cluster.listMemberIds("a");
         List<Integer> secondPartnerIds = listOtherNodeIds(cluster, firstMemberIds);
@@ -86,21 +86,148 @@ class RestartWithoutPartnerTest {
         secondPartnerIds.forEach(nodeId -> setIsolated(cluster, nodeId, true));
         cluster.simulation.advanceTime(SETTLING_TIME);
         restartCleanly(cluster, writerId);
-        int acknowledgedCount = trySendRequest(cluster, writerId, "a") ? 1 : 0;
+        assertThat(trySendRequest(cluster, writerId, "a")).isTrue();
+        // The delivery of this request tells the partition that the previous stream is closed.
+        restartCleanly(cluster, writerId);
+        assertThat(trySendRequest(cluster, writerId, "a")).isTrue();
 
         writer.wipeStorage();
         writer.shiftWallClock(Duration.ofDays(-1));
         stopNodes(cluster, firstPartnerIds);
         secondPartnerIds.forEach(nodeId -> setIsolated(cluster, nodeId, false));
         startNodes(cluster, List.of(writerId));
-        acknowledgedCount += trySendRequest(cluster, writerId, "a") ? 1 : 0;
+        assertThat(trySendRequest(cluster, writerId, "a")).isTrue();
         startNodes(cluster, firstPartnerIds);
 
-        assertThat(cluster.awaitElements("a", acknowledgedCount))
-                .hasSize(acknowledgedCount)
-                .extracting(element ->
+        List<Long> epochs = cluster.awaitElements("a", 3).stream()
+                .map(element ->
                         MessageId.fromReference(element.reference()).streamId().epoch())
-                .isSorted();
+                .toList();
+        assertThat(epochs).hasSize(3);
+        assertThat(epochs.getLast()).isLessThan(epochs.getFirst());
+        cluster.waitUntil(() -> cluster.machines.listRunningNodes().stream()
+                .flatMap(node -> node.getLog().getRecovery().listOpenStreams().stream())
+                .filter(stream -> stream.streamId().nodeId() == writerId)
+                .allMatch(stream -> stream.streamId().epoch() > epochs.get(1)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedMembersCloseTheirStreamsWithoutTheThird(boolean restartsBoth) {
+        LogCluster cluster = new LogCluster(1, 3);
+        cluster.clientNodeId = 2;
+        stopNodes(cluster, List.of(0));
+        cluster.sendRequests(1, List.of("a"), 1, 10);
+        List<Integer> restartedIds = restartsBoth ? List.of(1, 2) : List.of(1);
+
+        restartedIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).cutPower());
+        startNodes(cluster, restartedIds);
+
+        assertThat(trySendRequest(cluster, 1, "a")).isTrue();
+        cluster.assertReadable(cluster.awaitElements("a", 2));
+        assertThat(cluster.machines.sumMetric("takeover_unsealed_streams")).isZero();
+        assertThat(cluster.machines.getNode(1).listProblems()).isEmpty();
+    }
+
+    @Test
+    void wipedMemberStoresRequestsAndRepairsItsPairWithTheWitness() {
+        LogCluster cluster = new LogCluster(1, 3);
+        cluster.clientNodeId = 2;
+        sendRequestsWithout(cluster, 2, 0);
+        stopNodes(cluster, List.of(0));
+        int requestId = cluster.sendRequests(2, List.of("a"), 1, 100).getFirst();
+
+        cluster.machines.getMachine(1).wipeStorage();
+        startNodes(cluster, List.of(1));
+
+        assertThat(trySendRequest(cluster, 1, "a")).isTrue();
+        assertThat(cluster.hasBodyBytes(1, requestId)).isTrue();
+        assertThat(cluster.machines.getNode(1).listProblems()).containsExactly("the message log is awaiting nodes [0]");
+        startNodes(cluster, List.of(0));
+        cluster.awaitReady();
+        assertThat(cluster.machines.sumMetric("log_exclusions")).isZero();
+        cluster.assertTwoCopies(cluster.awaitElements("a", 3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void absentMemberIsReplacedAlthoughAPartnerRestarts(boolean restartsDuringMove) {
+        LogCluster cluster = new LogCluster(1, 4);
+        List<Integer> memberIds = cluster.listMemberIds("a");
+        int absentId = memberIds.get(0);
+        int spareId = listOtherNodeIds(cluster, memberIds).getFirst();
+        cluster.clientNodeId = memberIds.get(2);
+        cluster.sendRequests(absentId, List.of("a"), 20, 1000);
+        stopNodes(cluster, List.of(absentId));
+        if (restartsDuringMove) {
+            shortenReplacementDelay(cluster);
+            cluster.waitUntil(() -> cluster.machines.sumMetric("membership_unsettled_copysets") > 0);
+            cluster.machines.getMachine(spareId).getDisk().setSlowdown(1000, SETTLING_TIME);
+        }
+
+        cluster.machines.getMachine(memberIds.get(1)).cutPower();
+        startNodes(cluster, List.of(memberIds.get(1)));
+        shortenReplacementDelay(cluster);
+
+        cluster.waitUntil(() ->
+                !cluster.machines.getNode(spareId).getMembership().getMap().holdsData(absentId)
+                        && cluster.machines.sumMetric("log_exclusions") == 0);
+        cluster.machines.getMachine(memberIds.get(1)).kill();
+        cluster.assertReadable(cluster.awaitElements("a", 20));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void absentMemberIsNotReplacedWhileItHasTheOnlyCopy(boolean keepsIndex) {
+        LogCluster cluster = new LogCluster(1, 3);
+        cluster.clientNodeId = 2;
+        sendRequestsWithout(cluster, 2, 0);
+        stopNodes(cluster, List.of(0));
+        SimulatedMachine<ClusterNode<Integer>> machine = cluster.machines.getMachine(1);
+
+        machine.kill();
+        if (keepsIndex) {
+            machine.getDisk().listFiles("log").forEach(name -> machine.getDisk().destroyFile("log/" + name));
+        } else {
+            machine.wipeStorage();
+        }
+        startNodes(cluster, List.of(1));
+
+        assertThat(machine.getNode().isCopysetComplete(0)).isFalse();
+        startNodes(cluster, List.of(0));
+        cluster.awaitReady();
+        cluster.assertTwoCopies(cluster.awaitElements("a", 1));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "VD1", message = "acknowledgment without a voter")
+    void returnedMemberReplacesAVoterThatHasStopped() {
+        LogCluster cluster = new LogCluster(1, 3);
+        setIsolated(cluster, 0, true);
+        cluster.simulation.advanceTime(SETTLING_TIME);
+        cluster.machines.getMachine(2).kill();
+
+        setIsolated(cluster, 0, false);
+        cluster.simulation.advanceTime(SETTLING_TIME);
+
+        assertThat(trySendRequest(cluster, 1, "a"))
+                .as("acknowledgment without a voter")
+                .isTrue();
+        assertThat(cluster.awaitElements("a", 1)).hasSize(1);
+    }
+
+    /** Stores one request on the two members other than {@code isolatedId}. */
+    private static void sendRequestsWithout(LogCluster cluster, int isolatedId, int writerId) {
+        setIsolated(cluster, isolatedId, true);
+        cluster.sendRequests(writerId, List.of("a"), 1, 100);
+        setIsolated(cluster, isolatedId, false);
+        cluster.simulation.advanceTime(SETTLING_TIME);
+    }
+
+    private static void shortenReplacementDelay(LogCluster cluster) {
+        cluster.machines
+                .listRunningNodes()
+                .forEach(node -> node.getAdministration().setReplacementDelay(Duration.ofSeconds(1)));
     }
 
     /** Returns whether {@code nodeId} admits a request and acknowledges it within {@link #SETTLING_TIME}. */

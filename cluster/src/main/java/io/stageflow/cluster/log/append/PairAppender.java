@@ -64,13 +64,19 @@ public final class PairAppender {
     public @Nullable OverloadReason checkWritable() {
         OverloadReason reason = OverloadReason.NOT_READY;
         for (Copyset copyset : ownCopysets) {
-            List<Integer> liveNodeIds = copyset.nodeIds().stream()
-                    .filter(nodeId -> isLive(nodeId, copyset.copysetId()))
-                    .toList();
-            if (liveNodeIds.stream().filter(nodeId -> !isFull(nodeId)).count() >= 2) {
-                return null;
+            List<Integer> nodeIds = copyset.nodeIds();
+            for (int slot = 0; slot < Placement.COPYSET_SIZE; slot++) {
+                int firstId = nodeIds.get(slot);
+                int secondId = nodeIds.get((slot + 1) % Placement.COPYSET_SIZE);
+                if (isLive(firstId, copyset.copysetId())
+                        && isLive(secondId, copyset.copysetId())
+                        && !hasExclusion(copyset.copysetId(), firstId, secondId)) {
+                    if (!isFull(firstId) && !isFull(secondId)) {
+                        return null;
+                    }
+                    reason = OverloadReason.STORAGE_FULL;
+                }
             }
-            reason = liveNodeIds.size() >= 2 ? OverloadReason.STORAGE_FULL : reason;
         }
         return reason;
     }
@@ -91,6 +97,10 @@ public final class PairAppender {
                 && !(nodeId == context.getNodeId() && context.store().isIndexBlocked())
                 && !context.membership().isSuspected(nodeId)
                 && !context.isLost(nodeId);
+    }
+
+    private boolean hasExclusion(int copysetId, int firstId, int secondId) {
+        return context.isExcludedBy(copysetId, firstId, secondId) || context.isExcludedBy(copysetId, secondId, firstId);
     }
 
     private boolean isFull(int nodeId) {
@@ -261,7 +271,11 @@ public final class PairAppender {
                 }
                 for (int excludedSlot = 0; excludedSlot < costs.length; excludedSlot++) {
                     double cost = costs[(excludedSlot + 1) % 3] + costs[(excludedSlot + 2) % 3];
-                    if (cost < bestCost) {
+                    if (cost < bestCost
+                            && !hasExclusion(
+                                    copysetId,
+                                    nodeIds.get((excludedSlot + 1) % 3),
+                                    nodeIds.get((excludedSlot + 2) % 3))) {
                         bestCost = cost;
                         best = new RecordLocation(copysetId, excludedSlot, stream == null, messageId);
                     }

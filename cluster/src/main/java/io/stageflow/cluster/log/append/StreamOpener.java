@@ -1,32 +1,26 @@
 package io.stageflow.cluster.log.append;
 
-import io.stageflow.cluster.io.Futures;
-import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.StreamId;
-import io.stageflow.cluster.log.proto.StreamExchange;
 import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.PeerTable;
 import io.stageflow.cluster.log.store.StreamTable.KnownStream;
-import io.stageflow.cluster.membership.ClusterMap;
-import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.cluster.membership.FormatVersions;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a stream open for this node. Owned by the event loop.
+ * Keeps a stream open for this node, without asking another node. Owned by the event loop.
  *
- * <p>A stream is registered on a majority of the partners before its first append, and a new epoch exceeds all that a
- * majority knows. Epochs therefore increase even if this node loses its disk and its clock. An epoch also exceeds the
- * wall clock and ends in random bits, which covers the loss of the partners' disks too.
+ * <p>An epoch exceeds the wall clock and every epoch that this node knows, and ends in random bits. It is therefore
+ * unique, but after the loss of both disk and clock it can be lower than an earlier one. Only progress depends on the
+ * order: a node that learns of a higher epoch of its own opens a stream above it.
+ *
+ * <p>A node without a slot has a stream without copysets, which only identifies its commands.
  */
 public final class StreamOpener {
-    private static final int RANDOM_BIT_COUNT = 16;
-    private static final Duration FORMER_PARTNER_TIMEOUT = Duration.ofSeconds(2);
+    private static final int RANDOM_BIT_COUNT = 28;
 
     /**
      * Sessions pause at a change of stream. After gaining a copyset, nodes therefore change at different times, and
@@ -36,187 +30,96 @@ public final class StreamOpener {
 
     private final LogContext context;
     private final PeerTable.Peer self;
-    private @Nullable KnownStream currentStream;
+    private final OrderedStreamOpener orderedOpener;
 
-    /** Identifies commands while this node can open no stream. It has no records, so no partner registers it. */
-    private @Nullable StreamId commandOnlyStreamId;
+    /** Null until this process has opened an unordered stream. */
+    private @Nullable KnownStream unorderedStream;
 
-    private boolean isOpening;
     private @Nullable Long growthDeadlineNanos;
 
     public StreamOpener(LogContext context) {
         this.context = context;
         this.self = context.peers().getPeer(context.getNodeId());
+        this.orderedOpener = new OrderedStreamOpener(context, this::canKeepStream);
         self.currentEpoch = 0;
     }
 
+    /** Returns the stream that takes records. */
     public @Nullable KnownStream getCurrentStream() {
-        return currentStream == null || currentStream.isFenced ? null : currentStream;
+        if (unorderedStream == null) {
+            return orderedOpener.getCurrentStream();
+        }
+        return unorderedStream.isFenced || unorderedStream.copysetIds.isEmpty() ? null : unorderedStream;
     }
 
     public @Nullable StreamId getCommandStreamId() {
-        KnownStream stream = getCurrentStream();
-        return stream == null ? commandOnlyStreamId : stream.streamId;
+        if (unorderedStream == null) {
+            return orderedOpener.getCommandStreamId();
+        }
+        return unorderedStream.isFenced ? null : unorderedStream.streamId;
+    }
+
+    /** Returns the highest ordered epoch that this process has opened, below which it knows all streams, or 0. */
+    public long getLastOrderedEpoch() {
+        return orderedOpener.getLastOpenedEpoch();
     }
 
     /** Opens a stream, at once or at a later call, unless the current one has exactly {@code copysetIds}. */
     public void ensureStream(List<Integer> copysetIds) {
-        if (getCommandStreamId() == null && hasSilentPartner()) {
-            commandOnlyStreamId = createCommandOnlyStreamId();
-        }
-        if (isOpening) {
+        KnownStream last = context.streams().findLastStream(context.getNodeId());
+        long lastEpoch = last == null ? 0 : last.streamId.epoch();
+        // A rolled-back disk can have an older map than the cluster.
+        if (context.getMap().formatVersion() < FormatVersions.LOG_EXCLUSIONS && !StreamId.isUnordered(lastEpoch)) {
+            orderedOpener.ensureStream(copysetIds);
             return;
         }
-        if (self.readyCopysetIds.isEmpty()) {
-            if (self.currentEpoch != 0 || (copysetIds.isEmpty() && commandOnlyStreamId == null)) {
-                supersedeStream();
-            }
+        KnownStream stream = unorderedStream == null ? orderedOpener.getCurrentStream() : unorderedStream;
+        if (stream != null && !stream.isFenced && stream.equals(last) && canKeepStream(stream, copysetIds)) {
             return;
         }
-        KnownStream stream = getCurrentStream();
-        if (stream != null && stream.streamId.epoch() == self.currentEpoch && canKeepStream(stream, copysetIds)) {
-            return;
+        // The catch-up reports earlier epochs, so a starting node awaits it unless it may never end.
+        if (!orderedOpener.isOpening()
+                && (stream != null
+                        || copysetIds.isEmpty()
+                        || !self.readyCopysetIds.isEmpty()
+                        || context.hasSilentPartner())) {
+            growthDeadlineNanos = null;
+            self.currentEpoch = generateEpoch(lastEpoch);
+            unorderedStream = context.streams()
+                    .addOwnStream(StreamState.newBuilder()
+                            .setNodeId(context.getNodeId())
+                            .setEpoch(self.currentEpoch)
+                            .addAllCopysetIds(copysetIds)
+                            .build());
         }
-        growthDeadlineNanos = null;
-        isOpening = true;
-        CompletableFuture<KnownStream> opened = askFormerPartners()
-                .thenCompose(_ -> exchangeWithMajority(List.of()))
-                .thenCompose(_ -> {
-                    KnownStream candidate = selectCandidate(copysetIds);
-                    return exchangeWithMajority(List.of(candidate.encodeState()))
-                            .thenApply(_ -> candidate);
-                });
-        Futures.handleResult(
-                context.environment(),
-                opened.whenComplete((_, _) -> isOpening = false),
-                candidate -> {
-                    currentStream = candidate;
-                    commandOnlyStreamId = null;
-                },
-                _ -> {});
     }
 
     /**
-     * A node without a slot gets no heartbeats, so it would never learn that its former partners have fenced its
-     * stream. Resetting {@code currentEpoch} makes this node seal the stream too, which ends every pending append.
+     * The process that opened the last ordered stream ends it, because only it knows that all earlier ones are closed.
      */
-    private void supersedeStream() {
-        currentStream = null;
-        self.currentEpoch = 0;
-        commandOnlyStreamId = createCommandOnlyStreamId();
-    }
-
-    private StreamId createCommandOnlyStreamId() {
-        List<KnownStream> ownStreams = listOwnStreams();
-        return new StreamId(
-                context.getNodeId(),
-                generateEpoch(
-                        ownStreams.isEmpty() ? 0 : ownStreams.getLast().streamId.epoch()));
-    }
-
-    /** Such a partner can keep a stream from opening, although partitions are available. */
-    private boolean hasSilentPartner() {
-        return context.getMap().listPartners(context.getNodeId()).stream().anyMatch(context.membership()::isSuspected);
-    }
-
     private boolean canKeepStream(KnownStream stream, List<Integer> copysetIds) {
-        if (stream.copysetIds.equals(copysetIds)) {
+        boolean isOutdated = !StreamId.isUnordered(stream.streamId.epoch())
+                && context.getMap().formatVersion() >= FormatVersions.LOG_EXCLUSIONS;
+        if (stream.copysetIds.equals(copysetIds) && !isOutdated) {
+            growthDeadlineNanos = null;
             return true;
         }
         if (growthDeadlineNanos == null) {
             growthDeadlineNanos = context.getNanoTime()
                     + context.environment().getRandom().nextLong(MIN_GROWTH_DELAY_NANOS, 4 * MIN_GROWTH_DELAY_NANOS);
         }
-        return copysetIds.containsAll(stream.copysetIds) && context.getNanoTime() - growthDeadlineNanos < 0;
-    }
-
-    /** Every node remembers a stream for ever, so a failed registration is repeated with the same one. */
-    private KnownStream selectCandidate(List<Integer> copysetIds) {
-        List<KnownStream> earlierStreams = listOwnStreams();
-        if (earlierStreams.isEmpty()) {
-            return createStream(copysetIds, 0);
-        }
-        KnownStream last = earlierStreams.getLast();
-        boolean isReusable = last.streamId.epoch() == self.currentEpoch
-                && !last.equals(currentStream)
-                && !last.isFenced
-                && last.copysetIds.equals(copysetIds);
-        return isReusable ? last : createStream(copysetIds, last.streamId.epoch());
-    }
-
-    private List<KnownStream> listOwnStreams() {
-        return context.streams().listStreams(stream -> stream.streamId.nodeId() == context.getNodeId());
+        return !stream.copysetIds.isEmpty()
+                && copysetIds.containsAll(stream.copysetIds)
+                && context.getNanoTime() - growthDeadlineNanos < 0;
     }
 
     private long generateEpoch(long lastEpoch) {
         long counter = Math.max(
-                (lastEpoch >> RANDOM_BIT_COUNT) + 1,
-                context.environment().getEventLoop().getEpochMillis() / 1000);
-        return counter << RANDOM_BIT_COUNT | context.environment().getRandom().nextInt(1 << RANDOM_BIT_COUNT);
-    }
-
-    private KnownStream createStream(List<Integer> copysetIds, long lastEpoch) {
-        self.currentEpoch = generateEpoch(lastEpoch);
-        return context.streams()
-                .addOwnStream(StreamState.newBuilder()
-                        .setNodeId(context.getNodeId())
-                        .setEpoch(self.currentEpoch)
-                        .addAllCopysetIds(copysetIds)
-                        .build());
-    }
-
-    /**
-     * After slots have moved, the present partners may know none of this node's earlier streams. A process therefore
-     * asks every node once, until two members of each copyset have answered or the timeout expires.
-     */
-    private CompletableFuture<Void> askFormerPartners() {
-        ClusterMap map = context.getMap();
-        if (self.currentEpoch != 0 || map.epoch() == 1) {
-            return CompletableFuture.allOf();
-        }
-        StreamExchange request = StreamExchange.newBuilder()
-                .setIncarnation(self.incarnation)
-                .setWriterNodeId(context.getNodeId())
-                .build();
-        List<Integer> nodeIds = map.nodes().keySet().stream()
-                .filter(nodeId -> !map.isLost(nodeId))
-                .toList();
-        return context.rpc()
-                .callAll(
-                        nodeIds,
-                        LogMethods.EXCHANGE,
-                        request,
-                        FORMER_PARTNER_TIMEOUT,
-                        responses -> map.copysets().stream()
-                                .allMatch(copyset -> copyset.nodeIds().stream()
-                                                .filter(responses::containsKey)
-                                                .count()
-                                        >= 2))
-                .thenAccept(responses -> responses
-                        .values()
-                        .forEach(response -> response.getStreamsList().forEach(context.streams()::mergeState)));
-    }
-
-    private CompletableFuture<Void> exchangeWithMajority(List<StreamState> states) {
-        List<Integer> partnerIds = context.getMap().listPartners(context.getNodeId()).stream()
-                .filter(nodeId -> !context.isLost(nodeId))
-                .toList();
-        StreamExchange request = StreamExchange.newBuilder()
-                .addAllStreams(states)
-                .setIncarnation(self.incarnation)
-                .setWriterNodeId(context.getNodeId())
-                .build();
-        Predicate<Map<Integer, StreamExchange>> isMajority = responses -> 2 * responses.size() > partnerIds.size();
-        return context.rpc()
-                .callAll(partnerIds, LogMethods.EXCHANGE, request, LogMethods.TIMEOUT, isMajority)
-                .thenAccept(responses -> {
-                    responses
-                            .values()
-                            .forEach(response -> response.getStreamsList().forEach(context.streams()::mergeState));
-                    if (!isMajority.test(responses)) {
-                        throw new UnavailableException(
-                                "only nodeIds=" + responses.keySet() + " of partnerIds=" + partnerIds + " answered");
-                    }
-                });
+                (Math.max(0, lastEpoch - StreamId.MIN_UNORDERED_EPOCH) >> RANDOM_BIT_COUNT) + 1,
+                // Leaves half of the counters for increments, whatever the clock says.
+                Math.min(context.environment().getEventLoop().getEpochMillis() / 1000, 1L << 33));
+        return StreamId.MIN_UNORDERED_EPOCH
+                | counter << RANDOM_BIT_COUNT
+                | context.environment().getRandom().nextInt(1 << RANDOM_BIT_COUNT);
     }
 }

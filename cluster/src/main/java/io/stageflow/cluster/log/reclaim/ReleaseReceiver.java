@@ -67,9 +67,10 @@ public final class ReleaseReceiver {
     }
 
     private long getPeerIncarnation(ReleaseEntry entry) {
-        List<Integer> nodeIds =
-                RecordLocation.decode(entry.getLocation().toByteArray()).listNodeIds(context.getMap());
-        return context.peers().getPeer(nodeIds.get(nodeIds.getFirst() == context.getNodeId() ? 1 : 0)).incarnation;
+        RecordLocation location = RecordLocation.decode(entry.getLocation().toByteArray());
+        List<Integer> nodeIds = location.listNodeIds(context.getMap());
+        return context.getPairIncarnation(
+                location.copysetId(), nodeIds.get(nodeIds.getFirst() == context.getNodeId() ? 1 : 0));
     }
 
     /** A record's releases after a step. {@code chunks} must be released before the record's result is true. */

@@ -99,19 +99,23 @@ public final class CopySweeper {
     private void addWriter(int writerNodeId, List<StoredStream> streams) {
         List<StoredStream> closedStreams =
                 streams.stream().takeWhile(stream -> stream.isClosed).toList();
-        // An upload can span the streams of one process, so only those of ended processes have orphans.
-        long endEpoch = context.isLost(writerNodeId)
-                ? Long.MAX_VALUE
-                : writerNodeId == context.getNodeId() ? context.streams().getFirstOwnEpoch() : 0;
+        // An upload can span the streams of one process, so only those of ended processes have orphans. Their epochs
+        // can lie on both sides of those of this process.
+        boolean isLost = context.isLost(writerNodeId);
+        long firstOwnEpoch =
+                writerNodeId == context.getNodeId() ? context.streams().getFirstOwnEpoch() : 0;
         long checkedEpoch = marks.readCheckedEpoch(writerNodeId);
         List<StoredStream> endedStreams = streams.stream()
-                .filter(stream -> stream.streamId.epoch() > checkedEpoch && stream.streamId.epoch() < endEpoch)
+                .filter(stream -> stream.streamId.epoch() > checkedEpoch)
+                .filter(stream ->
+                        isLost || (firstOwnEpoch != 0 && !context.streams().isOwnEpoch(stream.streamId.epoch())))
                 .toList();
         OrphanChunks orphans = new OrphanChunks(
                 context,
                 copyFinder,
                 releases,
-                marks,
+                stream -> marks.recordCheckedEpoch(
+                        writerNodeId, isLost ? stream.epoch() : Math.min(stream.epoch(), firstOwnEpoch - 1)),
                 closedStreams.containsAll(endedStreams)
                         ? endedStreams.stream().map(StoredStream::getStreamId).toList()
                         : List.of());

@@ -21,10 +21,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,6 +37,9 @@ import java.util.stream.Stream;
  *
  * <p>After every start it first catches up: it copies fences and unfinished records from both other members (I11). It
  * then repairs: it compares all batches of each pair and copies the missing ones, at low priority.
+ *
+ * <p>The witness of an exclusion has the fences of the excluded node. If this disk has the exclusion too, its own index
+ * lists that node's batches. Otherwise this node takes appends, but has not caught up until the exclusion ends.
  */
 final class CopysetRepair {
 
@@ -43,6 +50,9 @@ final class CopysetRepair {
 
     /** While a source has a read error, a pass is followed by a pause of this many times its duration. */
     private static final int READ_ERROR_PAUSE_FACTOR = 20;
+
+    /** {@code nodeId} holds the other copy of the pair without {@code excludedSlot}, or a part of it. */
+    private record Source(int nodeId, int excludedSlot) {}
 
     private final LogContext context;
     private final LogMaintenance maintenance;
@@ -89,6 +99,7 @@ final class CopysetRepair {
         previousMap = context.getMap();
         if (isStopped) {
             self.readyCopysetIds.remove(copysetId);
+            context.peers().caughtUpCopysetIds.remove(copysetId);
             if (self.repairedCopysetIds.remove(copysetId) && isReplaced) {
                 context.peers().completeSourceCopysetIds.add(copysetId);
             }
@@ -97,10 +108,107 @@ final class CopysetRepair {
     }
 
     void catchUp() {
-        runForBothPairs(this::listSources, this::catchUpPair, this::catchUp, () -> {
-            self.readyCopysetIds.add(copysetId);
-            repair();
+        if (isStopped) {
+            return;
+        }
+        List<Source> sources = listSources(this::listPairSources);
+        Map<Integer, StreamExchange> responses = new TreeMap<>();
+        Futures.handleResult(
+                context.environment(),
+                exchangeStreams(sources, responses)
+                        .thenCompose(_ -> maintenance.exclusions.reconcileExclusions(copysetId, responses))
+                        .thenCompose(_ -> context.streams().persistStreams()),
+                _ -> copyUnfinishedRecords(sources, responses),
+                _ -> context.schedule(RETRY_DELAY.toNanos(), this::catchUp));
+    }
+
+    /** Completes once each source has answered into {@code responses}, or a witness has reported its exclusion. */
+    private CompletableFuture<Void> exchangeStreams(List<Source> sources, Map<Integer, StreamExchange> responses) {
+        CompletableFuture<Void> sufficient = new CompletableFuture<>();
+        sources.forEach(source -> awaitedNodeIds.add(source.nodeId()));
+        List<CompletableFuture<Void>> exchanges = sources.stream()
+                .map(Source::nodeId)
+                .distinct()
+                .map(nodeId -> requestStreams(nodeId).thenAccept(response -> {
+                    if (sufficient.isDone()) {
+                        return;
+                    }
+                    responses.put(nodeId, response);
+                    awaitedNodeIds.remove(nodeId);
+                    if (!getCopyset().isMoveTarget(context.getNodeId())) {
+                        maintenance
+                                .exclusions
+                                .listWitnessedExclusions(copysetId, responses)
+                                .forEach(exclusion -> awaitedNodeIds.remove(exclusion.getAbsentNodeId()));
+                    }
+                    if (sources.stream().map(Source::nodeId).noneMatch(awaitedNodeIds::contains)) {
+                        sufficient.complete(null);
+                    }
+                }))
+                .toList();
+        return Futures.awaitAll(exchanges).applyToEither(sufficient, Function.identity());
+    }
+
+    private CompletableFuture<StreamExchange> requestStreams(int nodeId) {
+        StreamExchange request = StreamExchange.newBuilder()
+                .setIncarnation(self.incarnation)
+                .setCopysetId(copysetId)
+                .setMapEpoch(context.getMap().epoch())
+                .setRequirement(createRequirement(nodeId, false))
+                .build();
+        return context.call(nodeId, LogMethods.EXCHANGE, request).thenApply(response -> {
+            context.peers().getPeer(nodeId).incarnation = response.getIncarnation();
+            response.getStreamsList().forEach(context.streams()::mergeState);
+            return response;
         });
+    }
+
+    private void copyUnfinishedRecords(List<Source> sources, Map<Integer, StreamExchange> responses) {
+        // The exclusion may have ended since the witness answered.
+        if (sources.stream().anyMatch(source -> !responses.containsKey(source.nodeId()) && !isExcluded(source))) {
+            context.schedule(RETRY_DELAY.toNanos(), this::catchUp);
+            return;
+        }
+        List<StreamTable.KnownStream> streams = context.streams().listOpenStreams().stream()
+                .filter(stream -> stream.copysetIds.contains(copysetId))
+                .toList();
+        runForSources(
+                sources,
+                (nodeId, excludedSlot) -> Futures.runSequentially(context.environment(), streams, stream -> {
+                    RecordLocation start = new RecordLocation(
+                            copysetId,
+                            excludedSlot,
+                            false,
+                            new MessageId(stream.streamId, stream.checkpoint.findNextAbsent(1)));
+                    return copyRange(
+                            nodeId, excludedSlot, start.toIndexKey(), start.toStreamEndKey(), /* isRepair= */ false);
+                }),
+                this::catchUp,
+                neededSources -> {
+                    self.readyCopysetIds.add(copysetId);
+                    if (neededSources.isEmpty()) {
+                        context.peers().caughtUpCopysetIds.add(copysetId);
+                    }
+                    repair();
+                });
+    }
+
+    /** Continues once one of the exclusions that keep this node from {@code neededSources} has ended. */
+    private void awaitSources(List<Source> neededSources) {
+        if (isStopped) {
+            return;
+        }
+        if (!neededSources.isEmpty() && neededSources.stream().allMatch(this::isExcluded)) {
+            context.schedule(RETRY_DELAY.toNanos(), () -> awaitSources(neededSources));
+        } else if (context.peers().caughtUpCopysetIds.contains(copysetId)) {
+            repair();
+        } else {
+            catchUp();
+        }
+    }
+
+    private boolean isExcluded(Source source) {
+        return context.exclusions().isExcluded(copysetId, source.nodeId());
     }
 
     /** Whether a whole pass has run since the start of the process and the last sign of damage. */
@@ -153,8 +261,8 @@ final class CopysetRepair {
         isIdle = false;
         isDamagedSincePassStart = false;
         isRepairRequested = false;
-        runForBothPairs(
-                this::listRepairSources,
+        runForSources(
+                listSources(this::listRepairSources),
                 (nodeId, excludedSlot) -> copyRange(
                         nodeId,
                         excludedSlot,
@@ -162,7 +270,12 @@ final class CopysetRepair {
                         RecordLocation.createPairKey(copysetId, excludedSlot + 1),
                         /* isRepair= */ true),
                 this::repair,
-                () -> {
+                neededSources -> {
+                    if (!neededSources.isEmpty()
+                            || !context.peers().caughtUpCopysetIds.contains(copysetId)) {
+                        awaitSources(neededSources);
+                        return;
+                    }
                     // A second pass finds what this node had confirmed and lost, and its peer stored only during the
                     // first.
                     isRepairRequested |= self.repairedCopysetIds.add(copysetId);
@@ -188,7 +301,7 @@ final class CopysetRepair {
      * Returns the nodes that together hold the other copy of a pair. While a slot moves, that includes its previous
      * holders. The target does without those nodes, which may be down for good, by waiting until its peer is complete.
      */
-    private Stream<Integer> listSources(int peerNodeId, int excludedSlot) {
+    private Stream<Integer> listPairSources(int peerNodeId, int excludedSlot) {
         boolean reliesOnPeer = getCopyset().isMoveTarget(context.getNodeId()) && !context.isLost(peerNodeId);
         return Stream.concat(
                         Stream.of(peerNodeId),
@@ -209,7 +322,7 @@ final class CopysetRepair {
                 && !context.isLost(move.sourceNodeIds().getFirst())
                 && !hasLostMember()
                 && context.membership().isSuspected(peerNodeId);
-        return sourceReplacesPeer ? getCopyset().listMoveSources().stream() : listSources(peerNodeId, excludedSlot);
+        return sourceReplacesPeer ? getCopyset().listMoveSources().stream() : listPairSources(peerNodeId, excludedSlot);
     }
 
     private boolean hasLostMember() {
@@ -227,19 +340,39 @@ final class CopysetRepair {
                 .build();
     }
 
-    private void runForBothPairs(
-            BiFunction<Integer, Integer, Stream<Integer>> sourceLister,
-            BiFunction<Integer, Integer, CompletableFuture<?>> task,
-            Runnable retry,
-            Runnable onSuccess) {
-        unreadableSources.clear();
-        List<CompletableFuture<?>> futures = new ArrayList<>();
+    private List<Source> listSources(BiFunction<Integer, Integer, Stream<Integer>> pairSourceLister) {
+        List<Source> sources = new ArrayList<>();
         for (int slot = 0; slot < Placement.COPYSET_SIZE && !isStopped; slot++) {
             if (slot != ownSlot) {
                 int excludedSlot = 3 - slot - ownSlot;
-                sourceLister
+                pairSourceLister
                         .apply(listMembers().get(slot), excludedSlot)
-                        .forEach(nodeId -> futures.add(task.apply(nodeId, excludedSlot)));
+                        .forEach(nodeId -> sources.add(new Source(nodeId, excludedSlot)));
+            }
+        }
+        return sources;
+    }
+
+    /**
+     * Runs {@code task} with the node id and excluded slot of each source. This node takes the part of one that it
+     * excludes. {@code onSuccess} gets the excluded sources for which it cannot, because its index may lack batches.
+     */
+    private void runForSources(
+            List<Source> sources,
+            BiFunction<Integer, Integer, CompletableFuture<?>> task,
+            Runnable retry,
+            Consumer<List<Source>> onSuccess) {
+        unreadableSources.clear();
+        List<CompletableFuture<?>> futures = new ArrayList<>();
+        List<Source> neededSources = new ArrayList<>();
+        for (Source source : sources) {
+            if (!isExcluded(source)) {
+                futures.add(task.apply(source.nodeId(), source.excludedSlot()));
+            } else if (getCopyset().isMoveTarget(context.getNodeId())
+                    || maintenance.exclusions.needsExcludedNode(copysetId, source.nodeId())) {
+                neededSources.add(source);
+            } else {
+                futures.add(task.apply(context.getNodeId(), source.excludedSlot()));
             }
         }
         Futures.handleResult(
@@ -248,40 +381,12 @@ final class CopysetRepair {
                 _ -> {
                     if (!isStopped) {
                         awaitedNodeIds.clear();
+                        neededSources.forEach(source -> awaitedNodeIds.add(source.nodeId()));
                         context.unreadableSources().setSources(copysetId, unreadableSources);
-                        onSuccess.run();
+                        onSuccess.accept(neededSources);
                     }
                 },
                 _ -> context.schedule(RETRY_DELAY.toNanos(), retry));
-    }
-
-    private CompletableFuture<?> catchUpPair(int nodeId, int excludedSlot) {
-        awaitedNodeIds.add(nodeId);
-        StreamExchange request = StreamExchange.newBuilder()
-                .setIncarnation(self.incarnation)
-                .setCopysetId(copysetId)
-                .setMapEpoch(context.getMap().epoch())
-                .setRequirement(createRequirement(nodeId, false))
-                .build();
-        return context.call(nodeId, LogMethods.EXCHANGE, request).thenCompose(response -> {
-            awaitedNodeIds.remove(nodeId);
-            context.peers().getPeer(nodeId).incarnation = response.getIncarnation();
-            List<StreamTable.KnownStream> streams = response.getStreamsList().stream()
-                    .map(context.streams()::mergeState)
-                    .filter(stream -> !stream.isClosed)
-                    .toList();
-            CompletableFuture<Void> copied = context.streams().persistStreams();
-            for (StreamTable.KnownStream stream : streams) {
-                RecordLocation start = new RecordLocation(
-                        copysetId,
-                        excludedSlot,
-                        false,
-                        new MessageId(stream.streamId, stream.checkpoint.findNextAbsent(1)));
-                copied = copied.thenCompose(_ -> copyRange(
-                        nodeId, excludedSlot, start.toIndexKey(), start.toStreamEndKey(), /* isRepair= */ false));
-            }
-            return copied;
-        });
     }
 
     private CompletableFuture<Void> copyRange(

@@ -44,6 +44,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,13 +72,15 @@ public final class LogMaintenance {
     private final LogCompactor compactor;
     private final PairVerifier pairVerifier;
     final RepairProgress progress;
+    final MemberExclusions exclusions;
     private final Map<Integer, CopysetRepair> repairs = new TreeMap<>();
     private final Set<ByteString> corruptLocations = new HashSet<>();
     private final Set<ByteString> recentlyFailedLocations = new HashSet<>();
     private long repairedBytes;
     private long corruptBatchCount;
 
-    public LogMaintenance(LogContext context, ReplicaSelector selector) {
+    public LogMaintenance(LogContext context, ReplicaSelector selector, MemberExclusions exclusions) {
+        this.exclusions = exclusions;
         this.context = context;
         this.selector = selector;
         this.progress = new RepairProgress(context);
@@ -109,8 +112,9 @@ public final class LogMaintenance {
     }
 
     public List<Integer> listAwaitedNodeIds() {
-        return repairs.values().stream()
-                .flatMap(repair -> repair.getAwaitedNodeIds().stream())
+        return Stream.concat(
+                        repairs.values().stream().flatMap(repair -> repair.getAwaitedNodeIds().stream()),
+                        exclusions.streamAwaitedNodeIds())
                 .distinct()
                 .sorted()
                 .toList();

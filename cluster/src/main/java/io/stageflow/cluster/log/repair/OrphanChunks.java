@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 
 /**
@@ -27,22 +28,25 @@ final class OrphanChunks {
     private final LogContext context;
     private final CopyFinder copyFinder;
     private final ReleaseSender releases;
-    private final SweepMarks marks;
+    private final Consumer<StreamId> checkedListener;
     private final List<StreamId> streamIds;
     private final Map<MessageId, CopyGroup> unlistedRecords = new LinkedHashMap<>();
     private boolean hasUnreadableRecord;
 
-    /** {@code streamIds} are all streams of some ended processes of one writer, in ascending order. */
+    /**
+     * {@code streamIds} are all streams of some ended processes of one writer, in ascending order.
+     * {@code checkedListener} gets the last once none has an orphan.
+     */
     OrphanChunks(
             LogContext context,
             CopyFinder copyFinder,
             ReleaseSender releases,
-            SweepMarks marks,
+            Consumer<StreamId> checkedListener,
             List<StreamId> streamIds) {
         this.context = context;
         this.copyFinder = copyFinder;
         this.releases = releases;
-        this.marks = marks;
+        this.checkedListener = checkedListener;
         this.streamIds = streamIds;
     }
 
@@ -82,7 +86,7 @@ final class OrphanChunks {
                         .toList()))
                 .thenAccept(results -> {
                     if (!results.contains(false) && !hasUnreadableRecord) {
-                        marks.recordCheckedStream(streamId);
+                        checkedListener.accept(streamId);
                     }
                 });
     }

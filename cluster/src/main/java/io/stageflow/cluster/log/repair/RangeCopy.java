@@ -258,12 +258,15 @@ final class RangeCopy {
         }
         long stepBytes = sizeBytes;
         long startNanos = context.getNanoTime();
-        return maintenance.repairBatches(nodeId, batches, sourceListener).thenRun(() -> {
-            boolean isLate = context.getNanoTime() - startNanos > MAX_OVERLAPPING_STEP_DURATION.toNanos();
-            stepLimit = Math.clamp(stepLimit + (isLate ? -1 : 1), 1, computeMaxStepCount());
-            remainingBytes -= stepBytes;
-            maintenance.progress.recordBytes(stepBytes);
-        });
+        int copysetId = cursor.request.getRequirement().getCopysetId();
+        return context.exclusions()
+                .runCopy(copysetId, nodeId, () -> maintenance.repairBatches(nodeId, batches, sourceListener))
+                .thenRun(() -> {
+                    boolean isLate = context.getNanoTime() - startNanos > MAX_OVERLAPPING_STEP_DURATION.toNanos();
+                    stepLimit = Math.clamp(stepLimit + (isLate ? -1 : 1), 1, computeMaxStepCount());
+                    remainingBytes -= stepBytes;
+                    maintenance.progress.recordBytes(stepBytes);
+                });
     }
 
     private static long sumLiveBytes(List<BatchHeader> batches) {

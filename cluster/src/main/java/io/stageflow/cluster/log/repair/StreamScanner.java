@@ -11,6 +11,7 @@ import io.stageflow.cluster.log.StreamRecovery;
 import io.stageflow.cluster.log.append.PairAppender;
 import io.stageflow.cluster.log.append.StreamOpener;
 import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.PairPeer;
 import io.stageflow.cluster.log.proto.ScanResponse;
 import io.stageflow.cluster.log.proto.StreamExchange;
 import io.stageflow.cluster.log.read.ReplicaSelector;
@@ -31,10 +32,12 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +48,8 @@ public final class StreamScanner implements StreamRecovery {
 
     /** A disk can return wrong bytes for a while, so both copies must stay corrupt this long to count as lost. */
     private static final Duration MIN_LOSS_DURATION = Duration.ofMinutes(1);
+
+    private static final int MAX_ANNOUNCED_STREAM_COUNT = 8;
 
     private final LogContext context;
     private final ReplicaSelector selector;
@@ -120,13 +125,13 @@ public final class StreamScanner implements StreamRecovery {
     }
 
     @Override
-    public CompletableFuture<Long> closeStream(StreamId streamId) {
+    public CompletableFuture<List<StreamId>> closeStream(StreamId streamId) {
         KnownStream stream = context.streams().getStream(streamId);
         stream.isClosed = true;
         // A holder that misses this request learns of the close from its own attempt to seal.
         listHolders(stream)
                 .forEach(nodeId -> context.rpc().send(nodeId, LogMethods.SCAN, Packet.of(stream.encodeState())));
-        return context.streams().persistStream(stream).thenApply(_ -> computeFloor(streamId.nodeId()));
+        return context.streams().persistStream(stream).thenApply(_ -> listFloors(streamId.nodeId()));
     }
 
     /**
@@ -162,16 +167,29 @@ public final class StreamScanner implements StreamRecovery {
         return stream.isClosed || stream.checkpoint.contains(messageId.sequence());
     }
 
-    /** Only a writer with an open stream has heard of all its earlier streams. */
-    private long computeFloor(int writerNodeId) {
-        if (writerNodeId != context.getNodeId() || opener.getCurrentStream() == null) {
-            return 0;
+    /**
+     * Only a process that has opened an ordered stream has heard of all earlier ones. A partition learns of a floor
+     * with this process's next delivery, so the floors of the latest unordered streams are repeated.
+     */
+    private List<StreamId> listFloors(int writerNodeId) {
+        if (writerNodeId != context.getNodeId()) {
+            return List.of();
         }
-        return context.streams().listOpenStreams().stream()
-                .filter(stream -> stream.streamId.nodeId() == writerNodeId)
+        List<KnownStream> ownStreams =
+                context.streams().listStreams(stream -> stream.streamId.nodeId() == writerNodeId);
+        long orderedEnd = opener.getLastOrderedEpoch() + 1;
+        long orderedFloor = ownStreams.stream()
+                .filter(stream -> !stream.isClosed)
                 .mapToLong(stream -> stream.streamId.epoch())
-                .min()
-                .orElse(0);
+                .reduce(orderedEnd, Math::min);
+        return Stream.concat(
+                        Stream.of(orderedFloor).filter(_ -> opener.getLastOrderedEpoch() != 0),
+                        ownStreams.reversed().stream()
+                                .filter(stream -> stream.isClosed && StreamId.isUnordered(stream.streamId.epoch()))
+                                .limit(MAX_ANNOUNCED_STREAM_COUNT)
+                                .map(stream -> stream.streamId.epoch() + 1))
+                .map(epoch -> new StreamId(writerNodeId, epoch))
+                .toList();
     }
 
     /** The scan of a takeover tells the writer of the stream, and the writer seals it unless it is the current one. */
@@ -211,14 +229,34 @@ public final class StreamScanner implements StreamRecovery {
     private boolean isSealed(KnownStream stream, Map<Integer, ScanResponse> responses) {
         return stream.copysetIds.stream().allMatch(copysetId -> {
             List<Integer> memberIds = listMembers(copysetId);
-            long fencedCount = memberIds.stream()
+            List<Integer> fencedIds = memberIds.stream()
                     .filter(nodeId -> responses
                             .getOrDefault(nodeId, ScanResponse.getDefaultInstance())
                             .getReadyCopysetIdsList()
                             .contains(copysetId))
-                    .count();
-            return fencedCount >= Math.min(2, memberIds.size());
+                    .toList();
+            return memberIds.size() < 2
+                    ? fencedIds.equals(memberIds)
+                    : fencedIds.stream()
+                            .anyMatch(firstId -> fencedIds.stream()
+                                    .anyMatch(secondId -> firstId < secondId
+                                            && namesProcess(responses, copysetId, firstId, secondId)
+                                            && namesProcess(responses, copysetId, secondId, firstId)));
         });
+    }
+
+    /** A member that restarts after its response copies the fence only from a member that has it by then. */
+    private static boolean namesProcess(Map<Integer, ScanResponse> responses, int copysetId, int nodeId, int peerId) {
+        ScanResponse response = Objects.requireNonNull(responses.get(nodeId));
+        long peerIncarnation = Objects.requireNonNull(responses.get(peerId)).getIncarnation();
+        return response.getIncarnation() == 0
+                || peerIncarnation == 0
+                || response.getPeersList()
+                        .contains(PairPeer.newBuilder()
+                                .setCopysetId(copysetId)
+                                .setNodeId(peerId)
+                                .setIncarnation(peerIncarnation)
+                                .build());
     }
 
     private void detectLostPair(KnownStream stream) {

@@ -3,7 +3,6 @@ package io.stageflow.cluster.log.repair;
 import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.RecordLocation;
-import io.stageflow.cluster.log.StreamId;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -49,8 +48,8 @@ final class SweepMarks {
         return readNumber(createEpochKey(writerNodeId));
     }
 
-    void recordCheckedStream(StreamId streamId) {
-        writeNumber(createEpochKey(streamId.nodeId()), streamId.epoch());
+    void recordCheckedEpoch(int writerNodeId, long epoch) {
+        writeNumber(createEpochKey(writerNodeId), epoch);
     }
 
     private Duration getAge() {

@@ -35,8 +35,10 @@ import io.stageflow.cluster.log.repair.CopyLister;
 import io.stageflow.cluster.log.repair.CopySweeper;
 import io.stageflow.cluster.log.repair.LogInventory;
 import io.stageflow.cluster.log.repair.LogMaintenance;
+import io.stageflow.cluster.log.repair.MemberExclusions;
 import io.stageflow.cluster.log.repair.PairVerifier;
 import io.stageflow.cluster.log.repair.StreamScanner;
+import io.stageflow.cluster.log.store.ExclusionTable;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogIndex;
 import io.stageflow.cluster.log.store.LogReplica;
@@ -61,6 +63,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -79,11 +82,14 @@ public final class ReplicatedLog implements MessageLog {
     private final StreamOpener opener;
     private final StreamScanner scanner;
     private final LogMaintenance maintenance;
+    private final MemberExclusions exclusions;
     private final ReleaseSender releases;
     private @Nullable StreamWriter writer;
     private @Nullable ArchiveTier archiveTier;
 
-    public ReplicatedLog(NodeEnvironment environment, Rpc rpc, Membership membership) {
+    /** See {@link MemberExclusions} for {@code isDemoted}. */
+    public ReplicatedLog(
+            NodeEnvironment environment, Rpc rpc, Membership membership, BiPredicate<Integer, Integer> isDemoted) {
         LogStore store = new LogStore(environment);
         context = new LogContext(
                 environment,
@@ -92,6 +98,7 @@ public final class ReplicatedLog implements MessageLog {
                 store,
                 new StreamTable(store),
                 new PeerTable(),
+                new ExclusionTable(environment, store),
                 new UnreadableSources(environment.getNodeId()));
         self = context.peers().getPeer(environment.getNodeId());
         self.incarnation = membership.getIncarnation();
@@ -103,12 +110,15 @@ public final class ReplicatedLog implements MessageLog {
         appender = new PairAppender(context, releases);
         opener = new StreamOpener(context);
         scanner = new StreamScanner(context, selector, appender, opener, releases);
-        maintenance = new LogMaintenance(context, selector);
+        exclusions = new MemberExclusions(context, isDemoted);
+        maintenance = new LogMaintenance(context, selector, exclusions);
     }
 
     public void start() {
         context.streams().restoreStreams(context.store().open());
-        new LogReplica(context).registerHandlers();
+        context.exclusions().restoreExclusions();
+        exclusions.start();
+        new LogReplica(context, exclusions.getWitness()::reportExclusions).registerHandlers();
         copyFinder.registerHandler();
         new ReleaseReceiver(context, releases).registerHandler();
         context.rpc()
@@ -443,6 +453,7 @@ public final class ReplicatedLog implements MessageLog {
                     .setIncarnation(self.incarnation)
                     .addAllReadyCopysetIds(context.store().isIndexBlocked() ? List.of() : self.readyCopysetIds)
                     .addAllRepairedCopysetIds(self.repairedCopysetIds)
+                    .addAllExclusions(context.exclusions().listExclusions(context.getNodeId()))
                     .setDiskFill((float) context.store().getDiskFill())
                     .setIsFull(context.store().isFull());
             KnownStream ownStream = opener.getCurrentStream();
@@ -454,6 +465,13 @@ public final class ReplicatedLog implements MessageLog {
             if (partnerStream != null) {
                 heartbeat.addStreams(partnerStream.encodeState());
             }
+            // A writer that has lost its disk and its clock may not know that this stream needs sealing.
+            KnownStream lastStream = context.streams().findLastStream(partnerNodeId);
+            if (lastStream != null
+                    && lastStream.streamId.epoch() > context.peers().getPeer(partnerNodeId).currentEpoch
+                    && context.peers().getPeer(partnerNodeId).currentEpoch > 0) {
+                heartbeat.addStreams(lastStream.encodeState());
+            }
             return heartbeat.build().toByteString();
         }
 
@@ -464,6 +482,7 @@ public final class ReplicatedLog implements MessageLog {
             peer.currentEpoch = heartbeat.getCurrentEpoch();
             peer.incarnation = heartbeat.getIncarnation();
             peer.diskFill = heartbeat.getDiskFill();
+            peer.exclusions = heartbeat.getExclusionsList();
             peer.isFull = heartbeat.getIsFull();
             peer.readyCopysetIds.clear();
             peer.readyCopysetIds.addAll(heartbeat.getReadyCopysetIdsList());

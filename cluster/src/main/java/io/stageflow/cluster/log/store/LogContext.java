@@ -6,6 +6,7 @@ import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.ReadResult;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.proto.Exclusion;
 import io.stageflow.cluster.log.proto.ReadResponse;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
@@ -27,6 +28,7 @@ public record LogContext(
         LogStore store,
         StreamTable streams,
         PeerTable peers,
+        ExclusionTable exclusions,
         UnreadableSources unreadableSources) {
     public int getNodeId() {
         return environment.getNodeId();
@@ -82,6 +84,34 @@ public record LogContext(
     /** Whether the node's data is gone for good, so that nobody waits for it. */
     public boolean isLost(int nodeId) {
         return getMap().isLost(nodeId);
+    }
+
+    /** Such a partner can keep this node from catching up, although partitions are available. */
+    public boolean hasSilentPartner() {
+        return getMap().listPartners(getNodeId()).stream().anyMatch(membership::isSuspected);
+    }
+
+    /**
+     * Returns the process of {@code peerNodeId} with which this node can complete a pair, or 0 if there is none.
+     * Sealing no longer fences a lost member, and this node's next process may not ask an excluded one.
+     */
+    public long getPairIncarnation(int copysetId, int peerNodeId) {
+        return isLost(peerNodeId) || exclusions.isExcluded(copysetId, peerNodeId)
+                ? 0
+                : peers.getPeer(peerNodeId).incarnation;
+    }
+
+    /** Whether {@code memberNodeId} is known to exclude {@code otherNodeId}. */
+    public boolean isExcludedBy(int copysetId, int memberNodeId, int otherNodeId) {
+        if (memberNodeId == getNodeId()) {
+            return exclusions.isExcluded(copysetId, otherNodeId);
+        }
+        for (Exclusion exclusion : peers.getPeer(memberNodeId).exclusions) {
+            if (exclusion.getCopysetId() == copysetId && exclusion.getAbsentNodeId() == otherNodeId) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(

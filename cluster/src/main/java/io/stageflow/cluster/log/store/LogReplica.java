@@ -10,10 +10,12 @@ import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.proto.AppendRequest;
 import io.stageflow.cluster.log.proto.AppendResponse;
 import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.Exclusion;
 import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.ListRequest;
 import io.stageflow.cluster.log.proto.ListResponse;
 import io.stageflow.cluster.log.proto.MemberRequirement;
+import io.stageflow.cluster.log.proto.PairPeer;
 import io.stageflow.cluster.log.proto.ReadRequest;
 import io.stageflow.cluster.log.proto.ReadResponse;
 import io.stageflow.cluster.log.proto.ScanResponse;
@@ -31,6 +33,7 @@ import io.stageflow.core.util.SequenceSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** Answers the log's requests from the local store. Owned by the event loop. */
@@ -45,8 +48,11 @@ public final class LogReplica {
 
     private final LogContext context;
     private final PeerTable.Peer self;
+    private final BiFunction<Integer, Integer, List<Exclusion>> exclusionReporter;
 
-    public LogReplica(LogContext context) {
+    /** {@code exclusionReporter} takes the ids of a copyset and of a node that catches up there. */
+    public LogReplica(LogContext context, BiFunction<Integer, Integer, List<Exclusion>> exclusionReporter) {
+        this.exclusionReporter = exclusionReporter;
         this.context = context;
         this.self = context.peers().getPeer(context.getNodeId());
     }
@@ -76,6 +82,8 @@ public final class LogReplica {
                 (_, request) -> scanStream(request.message())
                         .thenApply(response -> Packet.of(response.toBuilder()
                                 .setMapEpoch(context.getMap().epoch())
+                                .setIncarnation(self.incarnation)
+                                .addAllPeers(request.message().getIsFenced() ? listPairPeers(response) : List.of())
                                 .build())));
         rpc.registerHandler(
                 LogMethods.LIST, (_, request) -> listBatches(request.message()).thenApply(Packet::of));
@@ -93,6 +101,11 @@ public final class LogReplica {
             throw new UnavailableException(
                     "this node is full, or has not caught up in copysetId=" + location.copysetId());
         }
+        // A takeover would take a batch on both members for durable, although this node's next process may lack it.
+        if (location.listNodeIds(context.getMap()).stream()
+                .anyMatch(nodeId -> context.exclusions().isExcluded(location.copysetId(), nodeId))) {
+            throw new UnavailableException("this node excludes the other member of location=" + location);
+        }
         CompletableFuture<Void> streamStored = stream == null
                 ? CompletableFuture.completedFuture(null)
                 : context.streams().persistIdentity(stream);
@@ -102,12 +115,9 @@ public final class LogReplica {
                 throw new UnavailableException("this node is not in the pair " + nodeIds);
             }
             int peerNodeId = nodeIds.get(1 - nodeIds.indexOf(context.getNodeId()));
-            // The pair of a lost member must not complete, since sealing no longer fences that member.
-            long peerIncarnation =
-                    context.isLost(peerNodeId) ? 0 : context.peers().getPeer(peerNodeId).incarnation;
             return AppendResponse.newBuilder()
                     .setIncarnation(self.incarnation)
-                    .setPeerIncarnation(peerIncarnation)
+                    .setPeerIncarnation(context.getPairIncarnation(location.copysetId(), peerNodeId))
                     .build();
         });
     }
@@ -137,13 +147,16 @@ public final class LogReplica {
                         stream -> (request.hasWriterNodeId() && stream.streamId.nodeId() == request.getWriterNodeId())
                                 || (request.hasCopysetId() && stream.copysetIds.contains(request.getCopysetId())))
                 .forEach(stream -> response.addStreams(stream.encodeState()));
+        if (request.hasCopysetId()) {
+            response.addAllExclusions(exclusionReporter.apply(request.getCopysetId(), senderNodeId));
+        }
         return CompletableFuture.allOf(durable).thenApply(_ -> response.build());
     }
 
     private CompletableFuture<ScanResponse> scanStream(StreamState request) {
         KnownStream stream = context.streams().mergeState(request);
         ScanResponse.Builder response = ScanResponse.newBuilder()
-                .addAllReadyCopysetIds(self.readyCopysetIds)
+                .addAllReadyCopysetIds(context.peers().caughtUpCopysetIds)
                 .setStream(stream.encodeState());
         if (stream.isClosed) {
             return CompletableFuture.completedFuture(response.build());
@@ -168,6 +181,19 @@ public final class LogReplica {
             }
             return response.build();
         }));
+    }
+
+    private List<PairPeer> listPairPeers(ScanResponse response) {
+        return response.getReadyCopysetIdsList().stream()
+                .filter(response.getStream().getCopysetIdsList()::contains)
+                .flatMap(copysetId -> context.getMap().copysets().get(copysetId).nodeIds().stream()
+                        .filter(nodeId -> nodeId != context.getNodeId())
+                        .map(nodeId -> PairPeer.newBuilder()
+                                .setCopysetId(copysetId)
+                                .setNodeId(nodeId)
+                                .setIncarnation(context.getPairIncarnation(copysetId, nodeId))
+                                .build()))
+                .toList();
     }
 
     private static Stream<BatchHeader> streamUnfinishedBatches(
@@ -282,7 +308,7 @@ public final class LogReplica {
 
     private void checkRequirement(MemberRequirement requirement) {
         int copysetId = requirement.getCopysetId();
-        if ((requirement.getIsReady() && !self.readyCopysetIds.contains(copysetId))
+        if ((requirement.getIsReady() && !context.peers().caughtUpCopysetIds.contains(copysetId))
                 || (requirement.getIsCompleteSource()
                         && !context.peers().completeSourceCopysetIds.contains(copysetId))
                 || (requirement.getIsRepaired() && !self.repairedCopysetIds.contains(copysetId))) {

@@ -1,7 +1,9 @@
 package io.stageflow.cluster.log.store;
 
+import io.stageflow.cluster.log.proto.Exclusion;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -10,6 +12,9 @@ import java.util.TreeSet;
 public final class PeerTable {
     /** The copysets that this process had repaired when it last left them. */
     public final Set<Integer> completeSourceCopysetIds = new HashSet<>();
+
+    /** The ready copysets in which this process also has every unfinished record of its pairs. */
+    public final Set<Integer> caughtUpCopysetIds = new TreeSet<>();
 
     public static final long UNKNOWN_EPOCH = -1;
     /** One node. */
@@ -20,8 +25,15 @@ public final class PeerTable {
         public long currentEpoch = UNKNOWN_EPOCH;
         public boolean isFull;
         public double diskFill;
+
+        /** The copysets in which the node has every fence that it has confirmed, and therefore takes appends. */
         public final Set<Integer> readyCopysetIds = new TreeSet<>();
+
         public final Set<Integer> repairedCopysetIds = new TreeSet<>();
+
+        /** Those that a partner has made. */
+        public List<Exclusion> exclusions = List.of();
+
         public int outstandingReadCount;
         /** The last response to a read, or the start of the outstanding reads if that is later. */
         public long readProgressNanos;

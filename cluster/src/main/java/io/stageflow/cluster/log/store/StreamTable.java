@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -63,12 +64,13 @@ public final class StreamTable {
     }
 
     private final LogStore store;
-    private final Map<StreamId, KnownStream> streams = new TreeMap<>();
+    private final TreeMap<StreamId, KnownStream> streams = new TreeMap<>();
 
     /** The streams that are not durably closed. */
     private final Map<StreamId, KnownStream> activeStreams = new TreeMap<>();
 
-    private long firstOwnEpoch;
+    /** The epochs of the streams that this process has created. */
+    private final TreeSet<Long> ownEpochs = new TreeSet<>();
 
     public StreamTable(LogStore store) {
         this.store = store;
@@ -95,11 +97,22 @@ public final class StreamTable {
 
     /** Returns the epoch of the first stream that this process has created, or 0. */
     public long getFirstOwnEpoch() {
-        return firstOwnEpoch;
+        return ownEpochs.isEmpty() ? 0 : ownEpochs.first();
+    }
+
+    /** Whether this process has created the stream of this node that has {@code epoch}. */
+    public boolean isOwnEpoch(long epoch) {
+        return ownEpochs.contains(epoch);
+    }
+
+    /** Returns the stream of {@code writerNodeId} with the highest epoch. */
+    public @Nullable KnownStream findLastStream(int writerNodeId) {
+        Map.Entry<StreamId, KnownStream> last = streams.floorEntry(new StreamId(writerNodeId, Long.MAX_VALUE));
+        return last == null || last.getKey().nodeId() != writerNodeId ? null : last.getValue();
     }
 
     public KnownStream addOwnStream(StreamState state) {
-        firstOwnEpoch = firstOwnEpoch == 0 ? state.getEpoch() : firstOwnEpoch;
+        ownEpochs.add(state.getEpoch());
         return mergeState(state);
     }
 

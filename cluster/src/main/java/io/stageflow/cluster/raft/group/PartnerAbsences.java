@@ -21,6 +21,9 @@ public final class PartnerAbsences {
     /** The transport's timeouts are longer, so only the partner's host closes a connection this soon. */
     private static final Duration MAX_SILENCE_BEFORE_EXIT = Duration.ofSeconds(2);
 
+    /** A partner that reports failing writes answers no probe and joins no majority until its disk has space again. */
+    private static final int UNWRITABLE_DELAY_DIVISOR = 4;
+
     private static final int MAX_BACKOFF_EXPONENT = 3;
     private static final Duration BACKOFF_DURATION = Duration.ofMinutes(10);
 
@@ -28,6 +31,7 @@ public final class PartnerAbsences {
         /** From its last heartbeat. */
         List<Integer> suspectedIds = List.of();
 
+        boolean isUnwritable;
         boolean hasClosedConnection;
         boolean isDemotedAfterDelay;
         int backoffExponent;
@@ -52,9 +56,10 @@ public final class PartnerAbsences {
         this.demotionDelay = demotionDelay;
     }
 
-    public void recordHeartbeat(int partnerId, List<Integer> suspectedIds) {
+    public void recordHeartbeat(int partnerId, List<Integer> suspectedIds, boolean isUnwritable) {
         Partner partner = getPartner(partnerId);
         partner.suspectedIds = suspectedIds;
+        partner.isUnwritable = isUnwritable;
         partner.hasClosedConnection = false;
     }
 
@@ -93,7 +98,8 @@ public final class PartnerAbsences {
         }
         long silenceNanos =
                 Math.max(silence.toNanos(), membership.getPeerHealth().getSilenceNanos(followerId));
-        return hasExited(followerId) || silenceNanos >= demotionDelay.toNanos() << getBackoffExponent(follower);
+        long delayNanos = demotionDelay.toNanos() / (follower.isUnwritable ? UNWRITABLE_DELAY_DIVISOR : 1);
+        return hasExited(followerId) || silenceNanos >= delayNanos << getBackoffExponent(follower);
     }
 
     boolean hasExited(int partnerId) {

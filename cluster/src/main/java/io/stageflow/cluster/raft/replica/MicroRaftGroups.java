@@ -390,13 +390,14 @@ public final class MicroRaftGroups implements RaftGroups {
                 }
             }
             partnerIds.stream().filter(context.membership::isSuspected).forEach(batch::addSuspectedNodeIds);
-            return batch.build().toByteString();
+            return batch.setIsUnwritable(wal.isFailing()).build().toByteString();
         }
 
         @Override
         public void onPayload(int partnerNodeId, ByteString payload) throws InvalidProtocolBufferException {
             GroupMessageBatch batch = GroupMessageBatch.parseFrom(payload);
-            context.partnerAbsences.recordHeartbeat(partnerNodeId, batch.getSuspectedNodeIdsList());
+            context.partnerAbsences.recordHeartbeat(
+                    partnerNodeId, batch.getSuspectedNodeIdsList(), batch.getIsUnwritable());
             handleMessages(partnerNodeId, batch);
         }
     }
