@@ -3,7 +3,7 @@ package io.stageflow.cluster.log;
 /** A stream of one writer. The epochs of a node are never reused, and those of one process increase. */
 public record StreamId(int nodeId, long epoch) implements Comparable<StreamId> {
     /** The epochs from here on need not exceed those of the node's earlier processes. Lower ones do. */
-    public static final long MIN_UNORDERED_EPOCH = 1L << 62;
+    public static final long MIN_UNORDERED_EPOCH = 1L << 58;
 
     public static boolean isUnordered(long epoch) {
         return epoch >= MIN_UNORDERED_EPOCH;

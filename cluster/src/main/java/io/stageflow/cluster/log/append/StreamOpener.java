@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A node without a slot has a stream without copysets, which only identifies its commands.
  */
 public final class StreamOpener {
-    private static final int RANDOM_BIT_COUNT = 28;
+    private static final int RANDOM_BIT_COUNT = 25;
 
     /**
      * Sessions pause at a change of stream. After gaining a copyset, nodes therefore change at different times, and
@@ -116,8 +116,8 @@ public final class StreamOpener {
     private long generateEpoch(long lastEpoch) {
         long counter = Math.max(
                 (Math.max(0, lastEpoch - StreamId.MIN_UNORDERED_EPOCH) >> RANDOM_BIT_COUNT) + 1,
-                // Leaves half of the counters for increments, whatever the clock says.
-                Math.min(context.environment().getEventLoop().getEpochMillis() / 1000, 1L << 33));
+                // Whatever the clock says, epochs keep the 18 digits that the names in an archive allow.
+                Math.min(context.environment().getEventLoop().getEpochMillis() / 1000, 1L << 32));
         return StreamId.MIN_UNORDERED_EPOCH
                 | counter << RANDOM_BIT_COUNT
                 | context.environment().getRandom().nextInt(1 << RANDOM_BIT_COUNT);
