@@ -1,5 +1,6 @@
 package io.stageflow.cluster.log.append;
 
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.cluster.log.store.LogContext;
@@ -91,6 +92,8 @@ public final class StreamOpener {
                             .setEpoch(self.currentEpoch)
                             .addAllCopysetIds(copysetIds)
                             .build());
+            // Appends need not wait: their holders store the stream too, and a failed write is repeated.
+            Futures.handleResult(context.environment(), context.streams().persistStream(unorderedStream), _ -> {}, _ -> {});
         }
     }
 

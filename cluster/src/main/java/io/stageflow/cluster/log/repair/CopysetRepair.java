@@ -382,7 +382,10 @@ final class CopysetRepair {
                     if (!isStopped) {
                         awaitedNodeIds.clear();
                         neededSources.forEach(source -> awaitedNodeIds.add(source.nodeId()));
-                        context.unreadableSources().setSources(copysetId, unreadableSources);
+                        // Only a run with all sources shows that an earlier read error has ended.
+                        if (neededSources.isEmpty()) {
+                            context.unreadableSources().setSources(copysetId, unreadableSources);
+                        }
                         onSuccess.accept(neededSources);
                     }
                 },
