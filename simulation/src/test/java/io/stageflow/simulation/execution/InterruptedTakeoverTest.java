@@ -34,6 +34,8 @@ class InterruptedTakeoverTest {
         IntStream.rangeClosed(1, REQUEST_COUNT)
                 .forEach(requestId -> cluster.sendRequest(cluster.openSession(writerId), requestId));
         cluster.machines.getMachine(writerId).kill();
+        // A request that the writer has offloaded may still arrive, and is no part of a takeover.
+        cluster.simulation.advanceTime(ROUND_TRIP_TIME);
         IntStream.range(0, NODE_COUNT)
                 .forEach(nodeId -> cluster.machines.getNetwork().setNodeDelay(nodeId, Duration.ofMillis(10)));
         cluster.work = (environment, _) -> callerIds.add(environment.getNodeId());

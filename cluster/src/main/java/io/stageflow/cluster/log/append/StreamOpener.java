@@ -93,7 +93,8 @@ public final class StreamOpener {
                             .addAllCopysetIds(copysetIds)
                             .build());
             // Appends need not wait: their holders store the stream too, and a failed write is repeated.
-            Futures.handleResult(context.environment(), context.streams().persistStream(unorderedStream), _ -> {}, _ -> {});
+            Futures.handleResult(
+                    context.environment(), context.streams().persistStream(unorderedStream), _ -> {}, _ -> {});
         }
     }
 

@@ -22,7 +22,7 @@ public final class PartnerAbsences {
     private static final Duration MAX_SILENCE_BEFORE_EXIT = Duration.ofSeconds(2);
 
     /** A partner that reports failing writes answers no probe and joins no majority until its disk has space again. */
-    private static final int UNWRITABLE_DELAY_DIVISOR = 4;
+    private static final Duration MAX_UNWRITABLE_DELAY = Duration.ofSeconds(3);
 
     private static final int MAX_BACKOFF_EXPONENT = 3;
     private static final Duration BACKOFF_DURATION = Duration.ofMinutes(10);
@@ -98,7 +98,8 @@ public final class PartnerAbsences {
         }
         long silenceNanos =
                 Math.max(silence.toNanos(), membership.getPeerHealth().getSilenceNanos(followerId));
-        long delayNanos = demotionDelay.toNanos() / (follower.isUnwritable ? UNWRITABLE_DELAY_DIVISOR : 1);
+        long delayNanos = Math.min(
+                demotionDelay.toNanos(), follower.isUnwritable ? MAX_UNWRITABLE_DELAY.toNanos() : Long.MAX_VALUE);
         return hasExited(followerId) || silenceNanos >= delayNanos << getBackoffExponent(follower);
     }
 
