@@ -1,4 +1,4 @@
-# A restored Maildir duplicates a moved message (XT1, open)
+# A restored Maildir duplicates a moved message (XT1)
 
 **Found by:** independent tester, mailbox tools.
 
@@ -11,3 +11,5 @@ and `SourceChanges` expunges nothing above the source's last UID. Before that fi
 a retained message omits a deliberate copy, and loses the message if the retained one is then expunged. Reverting the fix of OC1 loses mail.
 
 **Test.** `ChangedMaildirTest.importOfARestoredMaildirKeepsOneCopyOfAMovedMessage`, an expected failure.
+
+**Later.** [The record of imported files](imported-files.md) closed this, and replaced the expected failure.

@@ -20,3 +20,5 @@ A restore keeps a folder's lowest 150,000 ranges, which fit in one command.
 
 **Cost.** A new entry kind under stage version 3, one more write per gap in the source's UIDs, and one more pass over the UID list of a resumed folder.
 A folder that gets such a message gives up the source's UIDVALIDITY.
+
+**Later.** [The record of imported files](imported-files.md) closed this, and replaced the expected failure.

@@ -1,4 +1,4 @@
-# An import rejects a folder that the source has recreated (XT5, open)
+# An import rejects a folder that the source has recreated (XT5)
 
 **Found by:** independent tester, mailbox tools.
 
@@ -10,3 +10,5 @@ from its former folder. The Maildir keeps the file.
 **Not attempted.** The GUID of INBOX could tell this case from another Maildir.
 
 **Test.** `ChangedMaildirTest.newFolderTakesTheNameOfADeletedOne`, an expected failure.
+
+**Later.** [The record of imported files](imported-files.md) closed this, and replaced the expected failure.

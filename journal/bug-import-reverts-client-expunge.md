@@ -1,4 +1,4 @@
-# An import reverts a client's expunge of a moved message (XT2, open)
+# An import reverts a client's expunge of a moved message (XT2)
 
 **Found by:** independent tester, mailbox tools.
 
@@ -11,3 +11,5 @@ the next import added it to INBOX.
 message and a write in each expunge. Copies can share both, so the expunge of one would suppress the other. Reverting the fix of OC1 loses mail.
 
 **Test.** `ChangedMaildirTest.importKeepsAClientsExpungeOfAMessageThatReturnsToItsFormerFolder`, an expected failure.
+
+**Later.** [The record of imported files](imported-files.md) closed this, and replaced the expected failure.

@@ -1,4 +1,4 @@
-# Each reappeared UID decodes all lower absent ranges (XT7, open)
+# Each reappeared UID decodes all lower absent ranges (XT7)
 
 **Found by:** independent tester, mailbox tools.
 
@@ -10,3 +10,5 @@ This was one run on an overloaded machine, without a control.
 **Not attempted.** A backward scan could stop at the first match, if no UID is in two blocks. That is unproven after a replay.
 
 **Test.** `AbsentSourceUidsTest.removalScansAConstantNumberOfBlocks`, an expected failure.
+
+**Later.** [The record of imported files](imported-files.md) closed this, and replaced the expected failure.

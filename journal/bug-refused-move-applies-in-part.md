@@ -17,3 +17,5 @@ One operation for all messages would be unbounded. A MOVE that is refused midway
 
 **Open.** `PartialMoveTest.transfersAllMessagesOrNoneToARenamedTarget` shows the remainder for all three commands, as an expected failure.
 Once the first batch has been seen and the target is gone, the command can neither finish nor undo it. RFC 6851 3.3 allows that for MOVE.
+
+**Later.** [Recorded transfers](recorded-transfers.md) closed the remainder.

@@ -14,3 +14,5 @@
 `RepeatedRestoreTest.clusterRestoreKeepsALaterSubscriptionOfAnUnusedMailbox` shows it, as an expected failure.
 
 **Cost.** One more request for a mailbox that lacks a default subscription.
+
+**Later.** [The record of imported files](imported-files.md) closed this, and replaced the expected failure.

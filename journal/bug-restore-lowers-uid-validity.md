@@ -1,4 +1,4 @@
-# A cluster restore lowers the UIDVALIDITY of a recreated folder (OC2, open)
+# A cluster restore lowers the UIDVALIDITY of a recreated folder (OC2)
 
 **Found by:** independent tester, operator's tools.
 
@@ -11,3 +11,5 @@ and exceed that of a recreated one. `--new-uid-validity` raises all values. As t
 each restore, and `mbsync` would need new local folders where it cannot match the messages.
 
 **Test.** `RepeatedRestoreTest.clusterRestoreLowersNoUidValidity`, an expected failure.
+
+**Later.** [The record of imported files](imported-files.md) closed this, and replaced the expected failure.

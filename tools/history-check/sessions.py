@@ -61,7 +61,9 @@ class SessionFactory:
                     await client.select_folder()
             yield client
 
-    def transfer_mailbox(self, node: int, direction: str, mailbox: str, maildir: str, uid_validity: str = "auto") -> None:
+    def transfer_mailbox(
+        self, node: int, direction: str, mailbox: str, maildir: str, uid_validity: str = "auto"
+    ) -> None:
         """Sends the requests of `stageflow mailbox import` or `export`, and blocks until the transfer is complete."""
         scheme = "https" if self.options.credentials else "http"
         token_file = (self.options.credentials or self.options.cluster.parent) / "admin.token"

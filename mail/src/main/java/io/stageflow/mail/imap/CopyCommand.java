@@ -162,20 +162,32 @@ final class CopyCommand {
         return true;
     }
 
-    /** Adds the keywords of the messages, and with {@code needsSize} their size, which no single call can read. */
+    /** Adds the keywords and the size of the messages, which no single call can read, if a limit may apply. */
     private void addRequirements(MailboxCommand.Transfer.Builder request, SequenceSet uids, boolean needsSize) {
+        if (!needsSize && countKeywords(folder.folderId) + countKeywords(targetId) <= Keywords.MAX_COUNT) {
+            return;
+        }
         Set<String> keywords = new LinkedHashSet<>();
         for (var batches = FolderUids.splitBatches(uids).iterator(); batches.hasNext(); ) {
             MailboxReply reply = folder.client.readMessages(folder.folderId, batches.next());
-            if (!needsSize && reply.getState().getKeywordsCount() == 0) {
-                break;
-            }
             for (StoredMessage message : reply.getMessagesList()) {
                 keywords.addAll(Keywords.listKeywords(reply.getState(), message.getKeywordMask()));
                 request.setSizeBytes(request.getSizeBytes() + message.getSizeBytes());
             }
         }
         request.addAllKeywords(keywords);
+    }
+
+    private int countKeywords(int folderId) {
+        try {
+            return client.peekState(folderId).getState().getKeywordsCount();
+        } catch (MailboxException rejection) {
+            // The command will report which of its folders is deleted.
+            if (rejection.getStatus() != MailboxReply.Status.NO_SUCH_FOLDER) {
+                throw rejection;
+            }
+            return 0;
+        }
     }
 
     /** Throws {@code failure} if the COPY can be undone. Otherwise it completes the batch, or ends the session. */

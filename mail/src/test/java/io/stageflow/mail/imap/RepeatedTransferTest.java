@@ -79,6 +79,37 @@ class RepeatedTransferTest {
     }
 
     @Test
+    void erasureDeletesTheRecordOfImportedFiles() throws Exception {
+        importMaildir();
+        eraseMailbox();
+        Files.delete(maildir.resolve("cur/m1"));
+        Files.writeString(maildir.resolve("dovecot-uidlist"), "3 V7 N3\n2 :m2\n");
+        importMaildir();
+        writeFolder("", "V7", 2);
+
+        assertThatThrownBy(this::importMaildir).hasMessageContaining("has 1 unknown files");
+    }
+
+    @Test
+    void comparisonAfterTheUpgradeAdvancesInEachCall() throws Exception {
+        fixture.runtime.getKeyedClient().setStageVersion(3);
+        importMaildir();
+        fixture.runtime.getKeyedClient().setStageVersion(4);
+        ImportRun run = new ImportRun();
+        int callCount = 1;
+        while (!new MaildirImporter(
+                        fixture.runtime, ImapFixture.USER, TestImportOptions.selectOptions(maildir), () -> false, run)
+                .importMailbox(maildir)
+                .isComplete()) {
+            assertThat(++callCount).isLessThan(10);
+        }
+        runCommand("STORE 1:* +FLAGS (\\Deleted)");
+        runCommand("EXPUNGE");
+
+        assertThat(importMaildir().messageCount()).isZero();
+    }
+
+    @Test
     void erasureBeforeTheUpgradeEndsReportsTheRemainingProgress() throws Exception {
         fixture.runtime.getKeyedClient().setStageVersion(2);
         importMaildir();
