@@ -1,5 +1,6 @@
 package io.stageflow.core.graph;
 
+import java.nio.ByteBuffer;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,14 @@ public interface BatchedDeferredStage {
      */
     default long findBodySizeBytes(KeyedOutput output) {
         return 0;
+    }
+
+    /**
+     * Whether {@code summary}, which a stateless stage of any build left for the {@linkplain Body#getSummaryConsumer body}
+     * of {@code output}, replaces that body. Runs on the event loop.
+     */
+    default boolean acceptsSummary(KeyedOutput output, ByteBuffer summary) {
+        return false;
     }
 
     /** Returns how much of the body of {@code output} the stage reads. See {@link BodyReader#openPrefix}. */

@@ -1,5 +1,6 @@
 package io.stageflow.core.graph;
 
+import java.util.function.Consumer;
 import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public interface Body {
     /** Size of every chunk except the last. */
     int CHUNK_SIZE_BYTES = 256 * 1024;
+
+    int MAX_SUMMARY_BYTES = 64 * 1024;
 
     long getSizeBytes();
 
@@ -41,6 +44,15 @@ public interface Body {
      */
     default InputStream openStream() {
         return new ChunkStream(this);
+    }
+
+    /**
+     * Returns where a stateless stage may leave a summary of this body, or null if none would be used. The summary travels
+     * with the deliveries, and spares a {@linkplain BatchedDeferredStage#acceptsSummary deferred stage} the read. It is
+     * not durable, and may be dropped. One above {@link #MAX_SUMMARY_BYTES} always is.
+     */
+    default @Nullable Consumer<byte[]> getSummaryConsumer() {
+        return null;
     }
 
     static Body wrap(byte[] bytes) {

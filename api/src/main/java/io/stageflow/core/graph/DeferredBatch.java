@@ -1,5 +1,6 @@
 package io.stageflow.core.graph;
 
+import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.util.List;
 
@@ -10,6 +11,14 @@ public interface DeferredBatch {
 
     /** Processes {@code output}. Exceptions have the same effect as those of {@link DeferredStage#processOutput}. */
     void addOutput(KeyedOutput output, Body body) throws IOException;
+
+    /**
+     * Takes the place of {@link #addOutput} if the stage {@linkplain BatchedDeferredStage#acceptsSummary accepts}
+     * {@code summary}. Both must give the same result.
+     */
+    default void addSummary(KeyedOutput output, ByteBuffer summary) throws IOException {
+        throw new UnsupportedOperationException("the stage accepts no summary");
+    }
 
     /** Adds an output whose body no longer exists, or for which {@link #addOutput} has just failed. */
     void addFallback(KeyedOutput output);

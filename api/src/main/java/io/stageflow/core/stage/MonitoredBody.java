@@ -1,5 +1,6 @@
 package io.stageflow.core.stage;
 
+import java.util.function.Consumer;
 import io.stageflow.core.graph.Body;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -40,6 +41,11 @@ final class MonitoredBody implements Body {
     @Override
     public CompletableFuture<byte[]> readRange(long offset, int length) {
         return body.readRange(offset, length);
+    }
+
+    @Override
+    public @Nullable Consumer<byte[]> getSummaryConsumer() {
+        return body.getSummaryConsumer();
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.stageflow.cluster.deferred;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.nio.ByteBuffer;
 import io.stageflow.cluster.io.AttemptJournal;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
@@ -65,6 +68,9 @@ final class RangeProcessor {
      */
     private static final double COST_FACTOR = 1.7;
 
+    /** The measured cost of an output that is read, divided by that of one with a summary. journal/summaries.md. */
+    private static final double READ_COST_FACTOR = 2.5;
+
     private final DeferredContext context;
     private final NodeEnvironment environment;
     private final BatchedDeferredStage stage;
@@ -78,6 +84,7 @@ final class RangeProcessor {
     private long waitingBytes;
     private int runningJobCount;
     private long processedCount;
+    private long summarizedCount;
     private long failedCount;
 
     RangeProcessor(DeferredContext context, BodyReader bodyReader, long memoryBytes) {
@@ -95,6 +102,14 @@ final class RangeProcessor {
                         "deferred_processed_items",
                         "Outputs that this node has processed.",
                         () -> (double) processedCount,
+                        "stage",
+                        name);
+        environment
+                .getMetrics()
+                .registerCounter(
+                        "deferred_summarized_items",
+                        "Processed outputs whose summary replaced the read of the body.",
+                        () -> (double) summarizedCount,
                         "stage",
                         name);
         environment
@@ -169,8 +184,8 @@ final class RangeProcessor {
         }
     }
 
-    /** An output with its body, which is null if it has been reclaimed. */
-    private record Item(KeyedOutput output, @Nullable Body body) {}
+    /** An output with its body or its summary. It has neither if the body has been reclaimed. */
+    private record Item(KeyedOutput output, @Nullable Body body, @Nullable ByteBuffer summary) {}
 
     /** One range. The event loop and one task at a time use its fields in turn. */
     private final class Job {
@@ -181,6 +196,7 @@ final class RangeProcessor {
         final CompletableFuture<ProcessRangeResponse> response = new CompletableFuture<>();
         final SequenceSet omittedSequences = new SequenceSet();
         private final List<KeyedOutput> outputs = new ArrayList<>();
+        private final Map<Long, ByteBuffer> summariesBySequence = new HashMap<>();
 
         private final ArrayDeque<Item> readItems = new ArrayDeque<>();
         private final List<Throwable> failures = new ArrayList<>();
@@ -188,6 +204,7 @@ final class RangeProcessor {
         private @Nullable CompletableFuture<Body> lastRead;
         private int lastPrefixBytes;
         private int addedCount;
+        private int addedSummaryCount;
         private long endSequence;
         private boolean isFatal;
         private long deadlineNanos;
@@ -237,6 +254,7 @@ final class RangeProcessor {
                         && !omittedSequences.contains(output.sequence())
                         && stage.findRetractedSequence(output) == 0) {
                     outputs.add(output);
+                    recordSummary(output, encoded.getSummaryNumber());
                 }
             }
             costNanos += readCostClock() - startCostNanos;
@@ -245,6 +263,15 @@ final class RangeProcessor {
                     ? readItem(outputs.getFirst())
                     : CompletableFuture.allOf();
             return prefetch.thenCompose(_ -> attempts.runAttempt(scope, startSequence, endSequence, _ -> runBatch()));
+        }
+
+        private void recordSummary(KeyedOutput output, int summaryNumber) {
+            if (summaryNumber > 0) {
+                ByteBuffer summary = request.getSummaries(summaryNumber - 1).asReadOnlyByteBuffer();
+                if (stage.acceptsSummary(output, summary.slice())) {
+                    summariesBySequence.put(output.sequence(), summary.slice());
+                }
+            }
         }
 
         private CompletableFuture<List<DeferredStore.Result>> runBatch() {
@@ -306,6 +333,9 @@ final class RangeProcessor {
             while (count < outputs.size() - addedCount
                     && memoryBytes + 2L * Body.CHUNK_SIZE_BYTES <= maxReadBatchBytes) {
                 KeyedOutput output = outputs.get(addedCount + count++);
+                if (summariesBySequence.containsKey(output.sequence())) {
+                    continue;
+                }
                 long sizeBytes = stage.findBodySizeBytes(output);
                 memoryBytes += Math.min(
                         Math.min(Body.CHUNK_SIZE_BYTES, stage.findPrefixSizeBytes(output)),
@@ -315,6 +345,10 @@ final class RangeProcessor {
         }
 
         private CompletableFuture<Item> readItem(KeyedOutput output) {
+            ByteBuffer summary = summariesBySequence.get(output.sequence());
+            if (summary != null) {
+                return CompletableFuture.completedFuture(new Item(output, null, summary));
+            }
             int prefixBytes = stage.findPrefixSizeBytes(output);
             // The outputs of a request with several keys in this partition are adjacent.
             if (lastRead == null
@@ -328,7 +362,7 @@ final class RangeProcessor {
                 if (failure != null && !requiresFallback(failure)) {
                     throw new CompletionException(Futures.unwrapFailure(failure));
                 }
-                return new Item(output, body);
+                return new Item(output, body, null);
             });
         }
 
@@ -373,6 +407,11 @@ final class RangeProcessor {
             try {
                 if (isFatal) {
                     throw new StageFailureException("the process ended in three attempts at the output");
+                }
+                if (item.summary() != null) {
+                    batch.addSummary(item.output(), item.summary());
+                    addedSummaryCount++;
+                    return;
                 }
                 if (body != null) {
                     batch.addOutput(item.output(), body);
@@ -436,6 +475,7 @@ final class RangeProcessor {
 
         private CompletableFuture<ProcessRangeResponse> sendResults(List<DeferredStore.Result> results) {
             processedCount += addedCount;
+            summarizedCount += addedSummaryCount;
             for (Throwable failure : failures) {
                 if (Long.bitCount(++failedCount) == 1) {
                     LOGGER.warn(
@@ -461,19 +501,21 @@ final class RangeProcessor {
             Packet<StoreResultsRequest> packet = new Packet<>(
                     builder.build(),
                     results.stream().map(DeferredStore.Result::value).toList());
-            ProcessRangeResponse.Builder summary = ProcessRangeResponse.newBuilder()
+            ProcessRangeResponse.Builder outcomes = ProcessRangeResponse.newBuilder()
                     .setOutputCount((int) (builder.getEndSequence() - builder.getStartSequence()));
             return Futures.awaitAll(request.getHolderNodeIdsList().stream()
-                            .map(nodeId -> sendToHolder(nodeId, packet, summary))
+                            .map(nodeId -> sendToHolder(nodeId, packet, outcomes))
                             .toList())
                     .thenApply(_ -> {
-                        outputCost.recordCost(summary.getOutputCount(), costNanos);
-                        return summary.setCreditCount(countCredits()).build();
+                        // The cap bounds the time in which a backlog drains, and a backlog has no summaries.
+                        double costRatio = 1 - (1 - 1 / READ_COST_FACTOR) * addedSummaryCount / Math.max(1, addedCount);
+                        outputCost.recordCost(outcomes.getOutputCount(), (long) (costNanos / costRatio));
+                        return outcomes.setCreditCount(countCredits()).build();
                     });
         }
 
         private CompletableFuture<?> sendToHolder(
-                int nodeId, Packet<StoreResultsRequest> packet, ProcessRangeResponse.Builder summary) {
+                int nodeId, Packet<StoreResultsRequest> packet, ProcessRangeResponse.Builder outcomes) {
             long startNanos = context.getNanoTime();
             return context.rpc()
                     .call(nodeId, DeferredMethods.STORE_RESULTS, packet, STORE_TIMEOUT)
@@ -485,7 +527,7 @@ final class RangeProcessor {
                             outcome.setStatus(reply.message().getStatus());
                             costNanos += reply.message().getCostNanos();
                         }
-                        return summary.addOutcomes(outcome);
+                        return outcomes.addOutcomes(outcome);
                     });
         }
     }

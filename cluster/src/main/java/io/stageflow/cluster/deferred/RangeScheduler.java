@@ -1,5 +1,6 @@
 package io.stageflow.cluster.deferred;
 
+import io.stageflow.cluster.log.read.RecordPush;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A range goes to a node of the {@link ProcessorTable}, and to one more member when it is late. Its results go to
  * the two preferred holders, which keeps their coverage contiguous; the spare member stands in for a holder that is
- * down, slow or busy. Due outputs come first, then the recent backlog. Old uncovered ones, those with one copy and gaps
+ * down, slow or busy. Due outputs come first, then those whose summaries this node has, then the recent backlog. Old uncovered ones, those with one copy and gaps
  * in a fragmented coverage are repaired one range at a time, and not under overload.
  */
 final class RangeScheduler {
@@ -57,11 +58,17 @@ final class RangeScheduler {
 
     private static final int AGE_PER_OVERLOAD_HOLD = 10;
 
+    /** Under overload, summarized outputs wait until they have this age, or their memory has this fill ratio. */
+    private static final long MAX_SUMMARY_WAIT_NANOS = RecordPush.RETENTION_NANOS / 2;
+
+    private static final double MAX_SUMMARY_FILL_RATIO = 0.6;
+
     /** A range in progress. */
     private static final class Assignment {
         final Range range;
         final Urgency urgency;
         final List<Integer> processorIds = new ArrayList<>();
+        RangeSummaries summaries = RangeSummaries.NONE;
         long lastStartNanos;
         int outstandingCount;
 
@@ -89,6 +96,9 @@ final class RangeScheduler {
 
     /** Gaps up to this sequence are lost results, whose repair must not slow intake. Later ones are the backlog. */
     private long lastOldSequence;
+
+    /** No range up to this sequence has most of its summaries. */
+    private long lastUnsummarizedSequence;
 
     RangeScheduler(
             DeferredContext context,
@@ -218,6 +228,7 @@ final class RangeScheduler {
         boolean defers = context.environment().isEnabled(Mechanism.DEFERRAL);
         SequenceSet backlog = findRecentBacklog();
         if (!assignSequences(deferral.selectDueOutputs(backlog), defers ? Urgency.DUE : Urgency.CAPPED)
+                || (defers && !assignSummarizedRanges(backlog))
                 || isOverloaded) {
             return;
         }
@@ -231,17 +242,59 @@ final class RangeScheduler {
 
     /** Returns false if there are no credits for all of {@code sequences}. */
     private boolean assignSequences(SequenceSet sequences, Urgency urgency) {
-        for (Range range = findNextRange(sequences); range != null; range = findNextRange(sequences)) {
-
-            if (range.start() > findLastLingeredSequence()
-                    && range.start() + rangeLength > coverage.getLastSequence() + 1) {
-                break;
-            }
+        for (Range range = findReadyRange(sequences); range != null; range = findReadyRange(sequences)) {
             if (!assignRange(range, urgency, selectHolders(range))) {
                 return false;
             }
         }
         return true;
+    }
+
+    /**
+     * Assigns the ranges of {@code backlog} that have most of their summaries, even under overload, because a range costs
+     * several times as much once they are dropped. Returns false if there are no credits for all.
+     */
+    private boolean assignSummarizedRanges(SequenceSet backlog) {
+        RecordPush recordPush = context.recordPush();
+        if (!recordPush.hasReceivedSummaries()) {
+            return true;
+        }
+        SequenceSet recent = backlog.copy();
+        long lastExpiredSequence = history.findSequenceAtAge(context.getNanoTime(), RecordPush.RETENTION_NANOS);
+        recent.removeRange(1, Math.max(lastUnsummarizedSequence, lastExpiredSequence) + 1);
+        Urgency urgency = isOverloaded ? Urgency.DUE : Urgency.NORMAL;
+        for (Range range = findReadyRange(recent); range != null; range = findReadyRange(recent)) {
+            if (isOverloaded
+                    && recordPush.getFillRatio() < MAX_SUMMARY_FILL_RATIO
+                    && history.getAgeNanos(context.getNanoTime(), range.start()) < MAX_SUMMARY_WAIT_NANOS) {
+                break;
+            }
+            Assignment assignment = new Assignment(range, urgency);
+            List<MemberView> holders = selectHolders(range);
+            ProcessRangeRequest.Builder request = prepareAttempt(assignment, holders);
+            if (request == null) {
+                return false;
+            }
+            if (assignment.summaries.coversMostOutputs()) {
+                sendAttempt(assignment, holders, request);
+                addAssignment(assignment);
+            } else {
+                lastUnsummarizedSequence = request.getEndSequence() - 1;
+                recent.removeRange(1, request.getEndSequence());
+                assignment.summaries.releaseSummaries(recordPush, isOverloaded ? request.getEndSequence() : 0);
+            }
+        }
+        return true;
+    }
+
+    /** Like {@link #findNextRange}, but returns null if the range waits for more outputs. */
+    private @Nullable Range findReadyRange(SequenceSet sequences) {
+        Range range = findNextRange(sequences);
+        return range != null
+                        && range.start() > findLastLingeredSequence()
+                        && range.start() + rangeLength > coverage.getLastSequence() + 1
+                ? null
+                : range;
     }
 
     private void assignRepair() {
@@ -313,53 +366,79 @@ final class RangeScheduler {
         Assignment assignment = new Assignment(range, urgency);
         boolean isStarted = startAttempt(assignment, holders);
         if (isStarted) {
-            context.rpc().getRetryBudget().recordRequests(1);
-            assignments.add(assignment);
+            addAssignment(assignment);
         }
         return isStarted;
     }
 
+    private void addAssignment(Assignment assignment) {
+        context.rpc().getRetryBudget().recordRequests(1);
+        assignments.add(assignment);
+    }
+
     private boolean startAttempt(Assignment assignment, List<MemberView> holders) {
-        List<Integer> holderIds = holders.stream().map(holder -> holder.nodeId).toList();
+        ProcessRangeRequest.Builder request = prepareAttempt(assignment, holders);
+        if (request != null) {
+            sendAttempt(assignment, holders, request);
+        }
+        return request != null;
+    }
+
+    /** Returns a request with the outputs and their summaries, or null if no attempt can start. */
+    private ProcessRangeRequest.@Nullable Builder prepareAttempt(Assignment assignment, List<MemberView> holders) {
+        ProcessRangeRequest.Builder request = holders.isEmpty()
+                        || selectProcessor(assignment, holders).isEmpty()
+                ? null
+                : readRange(assignment.range);
+        if (request != null && assignment.urgency != Urgency.REPAIR) {
+            assignment.summaries = RangeSummaries.attachSummaries(context.recordPush(), request);
+        }
+        return request;
+    }
+
+    private Optional<Integer> selectProcessor(Assignment assignment, List<MemberView> holders) {
         // An output may be what killed the first processor, so only members repeat a range.
-        Optional<Integer> processorId = processors.selectProcessor(
+        return processors.selectProcessor(
                 streamUsableMemberIds()
                         .filter(nodeId -> !assignment.processorIds.contains(nodeId))
                         .toList(),
-                holderIds,
+                listNodeIds(holders),
                 assignment.processorIds.isEmpty()
                         && !failedSequences.contains(assignment.range.start())
                         && !context.vertex().stage().isBlocking(),
+                assignment.summaries.coversMostOutputs(),
                 assignment.urgency);
-        ProcessRangeRequest.Builder request =
-                processorId.isEmpty() || holders.isEmpty() ? null : readRange(assignment.range);
-        if (request == null) {
-            return false;
-        }
+    }
+
+    private static List<Integer> listNodeIds(List<MemberView> members) {
+        return members.stream().map(member -> member.nodeId).toList();
+    }
+
+    private void sendAttempt(Assignment assignment, List<MemberView> holders, ProcessRangeRequest.Builder request) {
+        int processorId = selectProcessor(assignment, holders).orElseThrow();
         request.setUrgency(assignment.urgency)
                 .setFillRatio(fillRatio)
-                .addAllHolderNodeIds(holderIds)
+                .addAllHolderNodeIds(listNodeIds(holders))
                 .setHasEarlyResults(holders.stream().allMatch(holder -> holder.status.getHasEarlyResults()));
         if (assignment.urgency != Urgency.REPAIR
                 && assignment.outstandingCount == 0
-                && processorId.get() != context.environment().getNodeId()) {
+                && processorId != context.environment().getNodeId()) {
             request.addAllPushedRecords(context.recordPush()
                     .takeReceivedRecords(request.getOutputsList().stream()
                             .map(output ->
                                     new BodyReference(output.getBodyReference().toByteArray()))
                             .toList()));
         }
-        assignment.processorIds.add(processorId.get());
+        assignment.processorIds.add(processorId);
         assignment.lastStartNanos = context.getNanoTime();
         assignment.outstandingCount++;
         Futures.handleResult(
                 context.environment(),
                 processors
-                        .sendRange(processorId.get(), request.build())
+                        .sendRange(processorId, request.build())
                         .whenComplete((_, _) -> assignment.outstandingCount--),
                 response -> finishAttempt(assignment, response),
                 _ -> failedSequences.addRange(assignment.range.start(), assignment.range.end()));
-        return true;
     }
 
     /**
@@ -405,6 +484,7 @@ final class RangeScheduler {
         response.getOutcomesList()
                 .forEach(outcome -> coverage.getMember(outcome.getNodeId()).recordOutcome(outcome));
         failedSequences.removeRange(assignment.range.start(), assignment.range.start() + response.getOutputCount());
+        assignment.summaries.releaseSummaries(context.recordPush(), assignment.range.start() + response.getOutputCount());
         assignments.remove(assignment);
         onCreditReturned.run();
     }

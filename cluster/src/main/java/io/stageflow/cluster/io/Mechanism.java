@@ -32,6 +32,11 @@ public enum Mechanism {
     /** Disabled: deferred stages keep up under overload too. */
     DEFERRAL,
     /**
+     * Disabled: stages leave no summaries, so the index reads every body, and an overload postpones all of it. That gives
+     * a short overload more goodput, and costs more CPU in all. See {@code journal/summaries.md}.
+     */
+    SUMMARIES,
+    /**
      * Disabled: a saturated node handles every event at once. One-core nodes lose over a tenth of their peak, but
      * answer IMAP commands about 60 ms sooner while they are saturated. See {@code journal/cycles.md}.
      */

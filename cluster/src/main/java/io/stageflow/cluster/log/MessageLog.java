@@ -54,6 +54,9 @@ public interface MessageLog extends BodyReader {
     /** Reads the record of {@code reference}. Thread-safe. */
     CompletableFuture<RecordContent> readContent(BodyReference reference, Priority priority);
 
+    /** Returns {@code content}, such that a summary of its body travels with the deliveries of {@code reference}. */
+    RecordContent requestSummary(RecordContent content, BodyReference reference);
+
     /** Returns the body of {@code content} without reading its tail again. */
     Body createBody(RecordContent content, Priority priority);
 

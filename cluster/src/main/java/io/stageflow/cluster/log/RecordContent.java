@@ -1,5 +1,6 @@
 package io.stageflow.cluster.log;
 
+import java.util.function.Consumer;
 import io.stageflow.core.graph.BodyReference;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param input an encoded {@code StoredRequest}, or null for a body that is stored without running the graph
  * @param chunks results of {@link MessageLog#appendChunk}
  * @param tail at most {@link io.stageflow.core.graph.Body#CHUNK_SIZE_BYTES}
+ * @param summaryConsumer for the stages that run on the writer; it is not stored
  */
 public record RecordContent(
         long predecessorSequence,
         List<String> keys,
         byte @Nullable [] input,
         List<BodyReference> chunks,
-        byte[] tail) {}
+        byte[] tail,
+        @Nullable Consumer<byte[]> summaryConsumer) {
+    public RecordContent(
+            long predecessorSequence, List<String> keys, byte @Nullable [] input, List<BodyReference> chunks, byte[] tail) {
+        this(predecessorSequence, keys, input, chunks, tail, null);
+    }
+}

@@ -25,8 +25,11 @@ public final class FormatVersions {
     /** Exclusions in the message log, and streams that are closed individually because their epochs are unordered. */
     public static final int LOG_EXCLUSIONS = 7;
 
+    /** Summaries of bodies that travel with deliveries and ranges, and ranges of over 512 messages. */
+    public static final int SUMMARIES = 10;
+
     /** The highest version that this build reads. */
-    public static final int NEWEST = LOG_EXCLUSIONS;
+    public static final int NEWEST = SUMMARIES;
 
     private FormatVersions() {}
 }

@@ -39,7 +39,7 @@ public final class ByteSearch {
         return (long) LONG_VIEW.get(bytes, index);
     }
 
-    static void writeWord(byte[] bytes, int index, long word) {
+    public static void writeWord(byte[] bytes, int index, long word) {
         LONG_VIEW.set(bytes, index, word);
     }
 

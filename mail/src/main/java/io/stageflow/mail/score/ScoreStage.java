@@ -1,5 +1,7 @@
 package io.stageflow.mail.score;
 
+import java.util.function.Consumer;
+import io.stageflow.mail.search.MessageSummarizer;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.StatelessStage;
@@ -17,6 +19,14 @@ import java.util.function.Supplier;
 public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
     private static final ThreadLocal<FeatureExtractor> FEATURE_EXTRACTOR =
             ThreadLocal.withInitial(FeatureExtractor::new);
+
+    /** The summary of a message with more distinct words would exceed {@link Body#MAX_SUMMARY_BYTES}. */
+    private static final int MAX_SUMMARY_WORD_COUNT = 8192;
+
+    private static final ThreadLocal<MessageSummarizer> SUMMARIZER =
+            ThreadLocal.withInitial(() -> new MessageSummarizer(MAX_SUMMARY_WORD_COUNT));
+
+    private static final MimeHandler NO_SUMMARIZER = new MimeHandler() {};
 
     private final String hostname;
     private final Supplier<SpamModel> model;
@@ -38,8 +48,23 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         if (envelope.getFindings().getHasFailed()) {
             return createFallback(envelope);
         }
+        Consumer<byte[]> summaryConsumer = body.getSummaryConsumer();
+        if (summaryConsumer == null) {
+            return scoreMessage(envelope, body, NO_SUMMARIZER);
+        }
+        MessageSummarizer summarizer = SUMMARIZER.get();
+        summarizer.startMessage();
+        Delivery delivery = scoreMessage(envelope, body, summarizer);
+        byte[] summary = summarizer.finishMessage(delivery.getHeaderPrefix().toByteArray());
+        if (summary != null) {
+            summaryConsumer.accept(summary);
+        }
+        return delivery;
+    }
+
+    private Delivery scoreMessage(Envelope envelope, Body body, MimeHandler summarizer) throws IOException {
         HeaderExcerpt excerpt = new HeaderExcerpt();
-        Verdicts verdicts = computeVerdicts(body, excerpt);
+        Verdicts verdicts = computeVerdicts(body, excerpt, summarizer);
         verdicts.applyFindings(envelope.getFindings());
         Delivery delivery = verdicts.createDelivery(envelope);
         // Few people list their Junk folder.
@@ -55,36 +80,31 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         return Verdicts.createUnknown(hostname).createDelivery(envelope);
     }
 
-    private Verdicts computeVerdicts(Body body, HeaderExcerpt excerpt) throws IOException {
+    private Verdicts computeVerdicts(Body body, HeaderExcerpt excerpt, MimeHandler summarizer) throws IOException {
         FeatureExtractor extractor = FEATURE_EXTRACTOR.get();
         FeatureSet features = extractor.startMessage();
         SignatureScanner scanner = new SignatureScanner(signatures.get());
         Verdicts verdicts = new Verdicts(hostname);
         verdicts.setAttachmentOffsets(
-                MimeExtractor.extractMessage(body, new ScoringHandler(extractor, scanner, verdicts, excerpt)));
+                MimeExtractor.extractMessage(body, new ScoringHandler(extractor, scanner, verdicts, excerpt, summarizer)));
         double score = model.get().computeScore(features);
         verdicts.setSpamVerdict(score >= SpamModel.SPAM_THRESHOLD, score);
         verdicts.setSignature(scanner.getMatch());
         return verdicts;
     }
 
-    private static final class ScoringHandler implements MimeHandler {
-        private final FeatureExtractor extractor;
-        private final SignatureScanner scanner;
-        private final Verdicts verdicts;
-        private final HeaderExcerpt excerpt;
-
-        ScoringHandler(FeatureExtractor extractor, SignatureScanner scanner, Verdicts verdicts, HeaderExcerpt excerpt) {
-            this.extractor = extractor;
-            this.scanner = scanner;
-            this.verdicts = verdicts;
-            this.excerpt = excerpt;
-        }
-
+    private record ScoringHandler(
+            FeatureExtractor extractor,
+            SignatureScanner scanner,
+            Verdicts verdicts,
+            HeaderExcerpt excerpt,
+            MimeHandler summarizer)
+            implements MimeHandler {
         @Override
         public void onHeader(HeaderField field) {
             extractor.onHeader(field);
             excerpt.onHeader(field);
+            summarizer.onHeader(field);
             if (field.isTopLevel()) {
                 verdicts.recordSenderField(field.getName());
             }
@@ -99,6 +119,17 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         public void startPart(MimePart part) {
             extractor.startPart(part);
             scanner.startPart();
+            summarizer.startPart(part);
+        }
+
+        @Override
+        public void onAttachedMessage(String fileName) {
+            summarizer.onAttachedMessage(fileName);
+        }
+
+        @Override
+        public void onInlineBoundary() {
+            summarizer.onInlineBoundary();
         }
 
         @Override
@@ -109,6 +140,7 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         @Override
         public void onText(char[] text, int offset, int length) {
             extractor.onText(text, offset, length);
+            summarizer.onText(text, offset, length);
         }
 
         @Override
@@ -119,6 +151,7 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         @Override
         public void endPart() {
             extractor.endPart();
+            summarizer.endPart();
         }
     }
 }

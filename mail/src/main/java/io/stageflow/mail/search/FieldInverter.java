@@ -1,7 +1,7 @@
 package io.stageflow.mail.search;
 
+import java.nio.ByteBuffer;
 import io.stageflow.core.graph.DeferredBatch;
-import io.stageflow.mail.mime.ByteSearch;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
@@ -10,31 +10,27 @@ import org.apache.lucene.util.ArrayUtil;
 /**
  * Inverts one field of a batch of documents. Not thread-safe.
  *
- * <p>A small cache drops most words that the document repeats. Each other word costs one hash lookup, which finds the
- * term and also tells whether the document already has it. Each step is a short loop without calls, so that its
- * variables stay in registers (journal/text-scanning.md).
+ * <p>Each term costs one hash lookup. Each step is a short loop without calls, so that its variables stay in registers
+ * (journal/text-scanning.md).
  */
 final class FieldInverter {
     private static final int INLINE_BYTES = 12;
-    private static final int STAMP_BITS = 11;
-    private static final long STAMP_MASK = (1 << STAMP_BITS) - 1;
     private static final int ID_MASK = TermSorter.MAX_TERM_COUNT - 1;
     private static final long LONG_TERM_BIT = 1L << 31;
     private static final long TAG_MASK = -LONG_TERM_BIT;
     private static final int BYTES_PER_TERM = 88;
     private static final int BYTES_PER_POSTING = 7;
+    private static final int LENGTH_BITS = 6;
 
-    private static final int RECENT_TERM_BITS = 10;
-
-    /** Fewer terms are added one by one, because each loop has a fixed cost. */
-    private static final int MIN_BATCH_TERM_COUNT = 16;
+    /** The lookups of one step. Their slots stay in the first-level cache between the loops. */
+    private static final int STEP_LENGTH = 256;
 
     /** Random, so that a sender cannot choose terms that collide. */
     private final long hashMultiplier = ThreadLocalRandom.current().nextLong() | 1;
 
     /**
      * Pairs of longs. The first has bytes 0 to 7 of a term, or 0 in a free slot. The second has the tag (bytes 8 to 11,
-     * and a bit for a longer term), the term's id (20 bits) and the last document that had it.
+     * and a bit for a longer term) and the term's id.
      */
     private long[] slots = new long[2 * 1024];
 
@@ -42,7 +38,7 @@ final class FieldInverter {
     private int[] termOffsets = new int[128];
     private int termCount;
 
-    /** The ids of each document's distinct terms. */
+    /** The ids of each document's terms, which may repeat. */
     private int[] postings = new int[1024];
 
     private int postingCount;
@@ -53,67 +49,83 @@ final class FieldInverter {
     private int[] postingEnds = new int[0];
     private short[] sortedDocuments = new short[0];
 
-    /** A direct-mapped cache of the current document's terms of up to eight bytes. A longer term stores 0. */
-    private final long[] recentTerms = new long[1 << RECENT_TERM_BITS];
+    // The terms of the current step. The compiler vectorizes the hashing only if it stores longs.
+    private final long[] heads = new long[STEP_LENGTH];
+    private final long[] tags = new long[STEP_LENGTH];
+    private final long[] firstSlots = new long[STEP_LENGTH];
 
-    private boolean hasRecentTerms;
+    /** The offset of each term in its source, and its length in the low bits. */
+    private final int[] sourceRanges = new int[STEP_LENGTH];
 
-    /** The indexes of the words in the current call of {@link #addTerms} that the cache does not have. */
-    private int[] keptWords = new int[0];
-
-    // By index in keptWords. The compiler vectorizes the hashing only if it stores longs.
-    private long[] heads = new long[0];
-    private long[] tags = new long[0];
-    private long[] firstSlots = new long[0];
-
-    /** Indexes into {@code keptWords}. */
-    private int[] missedIndexes = new int[0];
+    private final int[] missedIndexes = new int[STEP_LENGTH];
+    private int stepCount;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
     private long prefetchSum;
 
-    /** Adds the padded terms {@code text[bounds[2n], bounds[2n + 1])} to the current document, truncated. */
-    void addTerms(byte[] text, int[] bounds, int count) {
-        if (count > firstSlots.length
-                || 4 * (termCount + count) > slots.length
-                || postingCount + count > postings.length) {
-            reserveCapacity(count);
-        }
-        if (count < MIN_BATCH_TERM_COUNT) {
-            for (int index = 0; index < count; index++) {
-                addTerm(text, bounds[2 * index], getLength(bounds, index));
+    /** Adds the {@link TermList} at the position of the padded {@code source} to the current document. */
+    void addEncodedTerms(ByteBuffer source) {
+        stepCount = 0;
+        TermList.decodeTerms(source, this::addRun);
+        runStep(source.array());
+    }
+
+    /** Adds the first {@code length} bytes of the padded {@code term} to the current document. */
+    void addTerm(byte[] term, int length) {
+        reserveCapacity(1);
+        postings[postingCount++] =
+                findOrAddTerm(TermBytes.readHead(term, 0, length), createTag(term, 0, length), term, 0, length);
+    }
+
+    private void addRun(byte[] source, int offset, int length, int count) {
+        for (int addedCount = 0; addedCount < count; ) {
+            int loadedCount = Math.min(count - addedCount, STEP_LENGTH - stepCount);
+            loadTerms(source, offset + length * addedCount, length, loadedCount);
+            addedCount += loadedCount;
+            if (stepCount == STEP_LENGTH) {
+                runStep(source);
             }
-            return;
-        }
-        hasRecentTerms = true;
-        int keptCount = dropRepeats(text, bounds, count);
-        loadTerms(text, bounds, keptCount);
-        computeFirstSlots(keptCount);
-        prefetchSlots(keptCount);
-        int missCount = addFirstSlotTerms(keptCount);
-        for (int miss = 0; miss < missCount; miss++) {
-            int index = keptWords[missedIndexes[miss]];
-            addTerm(text, bounds[2 * index], getLength(bounds, index));
         }
     }
 
-    /** Stores the indexes of the words that are not in {@code recentTerms} in {@code keptWords}, and counts them. */
-    private int dropRepeats(byte[] text, int[] bounds, int count) {
-        long[] recent = recentTerms;
-        int[] kept = keptWords;
-        int keptCount = 0;
+    private void loadTerms(byte[] source, int start, int length, int count) {
+        int firstIndex = stepCount;
         for (int index = 0; index < count; index++) {
-            int start = bounds[2 * index];
-            int unusedBits = Byte.SIZE * (start + Long.BYTES - bounds[2 * index + 1]);
-            long longMask = unusedBits >> 31;
-            long term = (ByteSearch.readWord(text, start) << unusedBits) & ~longMask;
-            int slot = (int) ((term * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - RECENT_TERM_BITS));
-            long difference = (recent[slot] ^ term) | longMask;
-            recent[slot] = term;
-            kept[keptCount] = index;
-            keptCount += (Long.numberOfTrailingZeros(difference) - Long.SIZE) >>> 31;
+            int offset = start + length * index;
+            heads[firstIndex + index] = TermBytes.readHead(source, offset, length);
+            sourceRanges[firstIndex + index] = (offset << LENGTH_BITS) | length;
         }
-        return keptCount;
+        if (length <= Long.BYTES) {
+            Arrays.fill(tags, firstIndex, firstIndex + count, 0);
+        } else {
+            for (int index = 0; index < count; index++) {
+                tags[firstIndex + index] = createTag(source, start + length * index, length);
+            }
+        }
+        stepCount += count;
+    }
+
+    private void runStep(byte[] source) {
+        int count = stepCount;
+        stepCount = 0;
+        reserveCapacity(count);
+        computeFirstSlots(count);
+        prefetchSlots(count);
+        int missCount = addFirstSlotTerms(count);
+        for (int miss = 0; miss < missCount; miss++) {
+            int index = missedIndexes[miss];
+            int range = sourceRanges[index];
+            postings[postingCount + index] = findOrAddTerm(
+                    heads[index], tags[index], source, range >>> LENGTH_BITS, range & ((1 << LENGTH_BITS) - 1));
+        }
+        postingCount += count;
+    }
+
+    private void computeFirstSlots(int count) {
+        long mask = slots.length - 2L;
+        for (int index = 0; index < count; index++) {
+            firstSlots[index] = (hashInlineBytes(heads[index], tags[index]) >>> 40) & mask;
+        }
     }
 
     /** In this short loop the cache misses overlap. Fewer loads of the longer next loop would be in flight. */
@@ -126,37 +138,24 @@ final class FieldInverter {
         prefetchSum = sum;
     }
 
-    /** Adds the terms that are in their first slots. Stores the others in {@code missedIndexes}, and counts them. */
+    /**
+     * Stores the id in each term's first slot as its posting. Stores the terms for which that is wrong in
+     * {@code missedIndexes}, and counts them.
+     */
     private int addFirstSlotTerms(int count) {
         long[] table = slots;
+        int[] ids = postings;
+        int firstPosting = postingCount;
         int missCount = 0;
-        int newPostingCount = postingCount;
         for (int index = 0; index < count; index++) {
             int slot = (int) firstSlots[index];
             long entry = table[slot + 1];
             long difference = (table[slot] ^ heads[index]) | ((entry ^ tags[index]) >>> 31) | (entry & LONG_TERM_BIT);
-            long isMiss = (difference | -difference) >>> 63;
-            long stampDifference = (entry ^ document) & STAMP_MASK & (isMiss - 1);
-            table[slot + 1] = entry ^ stampDifference;
-            postings[newPostingCount] = getTermId(entry);
-            newPostingCount += (int) (-stampDifference >>> 63);
-            missedIndexes[missCount] = index;
-            missCount += (int) isMiss;
+            ids[firstPosting + index] = getTermId(entry);
+            missedIndexes[missCount & (STEP_LENGTH - 1)] = index;
+            missCount += (int) ((difference | -difference) >>> 63);
         }
-        postingCount = newPostingCount;
         return missCount;
-    }
-
-    private void addTerm(byte[] text, int offset, int length) {
-        long head = TermBytes.readHead(text, offset, length);
-        long tag = createTag(text, offset, length);
-        int slot = findOrAddTerm(computeSlot(head, tag, text, offset, length), head, tag, text, offset, length);
-        long entry = slots[slot + 1];
-        long stampDifference = (entry ^ document) & STAMP_MASK;
-        slots[slot + 1] = entry ^ stampDifference;
-        postings[postingCount] = getTermId(entry);
-        // A branch would be mispredicted for every third word.
-        postingCount += (int) (-stampDifference >>> 63);
     }
 
     /** Adds a document without terms before the current one, which must get no more terms. */
@@ -165,21 +164,12 @@ final class FieldInverter {
         document++;
     }
 
-    int countDocumentTerms() {
-        return postingCount - documentStarts[document];
-    }
-
-    /** Discards the terms of the current document, which must get no others before it ends. */
     void discardDocumentTerms() {
         postingCount = documentStarts[document];
     }
 
     void endDocument() {
         documentStarts[++document] = postingCount;
-        if (hasRecentTerms) {
-            Arrays.fill(recentTerms, 0);
-            hasRecentTerms = false;
-        }
     }
 
     long getSizeBytes() {
@@ -244,50 +234,27 @@ final class FieldInverter {
     }
 
     private void reserveCapacity(int count) {
-        firstSlots = ArrayUtil.growNoCopy(firstSlots, count);
-        keptWords = ArrayUtil.growNoCopy(keptWords, firstSlots.length);
-        missedIndexes = ArrayUtil.growNoCopy(missedIndexes, firstSlots.length);
-        heads = ArrayUtil.growNoCopy(heads, firstSlots.length);
-        tags = ArrayUtil.growNoCopy(tags, firstSlots.length);
-        postings = ArrayUtil.grow(postings, postingCount + count);
+        if (postingCount + count > postings.length) {
+            postings = ArrayUtil.grow(postings, postingCount + count);
+        }
         while (4 * (termCount + count) > slots.length) {
             growTable();
         }
     }
 
-    private void loadTerms(byte[] text, int[] bounds, int count) {
-        for (int index = 0; index < count; index++) {
-            int offset = bounds[2 * keptWords[index]];
-            int length = getLength(bounds, keptWords[index]);
-            heads[index] = TermBytes.readHead(text, offset, length);
-            tags[index] = createTag(text, offset, length);
-        }
-    }
-
-    private void computeFirstSlots(int count) {
-        long mask = slots.length - 2L;
-        for (int index = 0; index < count; index++) {
-            firstSlots[index] = (hashInlineBytes(heads[index], tags[index]) >>> 40) & mask;
-        }
-    }
-
-    private static int getLength(int[] bounds, int index) {
-        return Math.min(bounds[2 * index + 1] - bounds[2 * index], IndexSchema.MAX_TERM_BYTES);
-    }
-
-    /** Returns the slot of a term. A new one has the stamp of no document. */
-    private int findOrAddTerm(int firstSlot, long head, long tag, byte[] source, int offset, int length) {
+    /** Returns the id of a term. */
+    private int findOrAddTerm(long head, long tag, byte[] source, int offset, int length) {
         long[] table = slots;
-        for (int slot = firstSlot; ; slot = (slot + 2) & (table.length - 2)) {
+        for (int slot = computeSlot(head, tag, source, offset, length); ; slot = (slot + 2) & (table.length - 2)) {
             if (table[slot] == 0) {
                 table[slot] = head;
-                table[slot + 1] = tag | ((long) termCount << STAMP_BITS) | STAMP_MASK;
+                table[slot + 1] = tag | termCount;
                 appendTerm(source, offset, length);
-                return slot;
+                return termCount - 1;
             }
             if (((table[slot] ^ head) | ((table[slot + 1] & TAG_MASK) ^ tag)) == 0
                     && (length <= INLINE_BYTES || hasBytes(table[slot + 1], source, offset, length))) {
-                return slot;
+                return getTermId(table[slot + 1]);
             }
         }
     }
@@ -352,6 +319,6 @@ final class FieldInverter {
     }
 
     private static int getTermId(long entry) {
-        return (int) (entry >>> STAMP_BITS) & ID_MASK;
+        return (int) entry & ID_MASK;
     }
 }

@@ -1,14 +1,13 @@
 package io.stageflow.mail.search;
 
-import com.google.protobuf.ByteString;
-import io.stageflow.mail.proto.IndexedRange;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
 /**
- * The folded values of one or several header fields for the documents of a range. They become Lucene doc values, so
+ * The folded values of one or several header fields of one message. They become Lucene doc values, so
  * that a substring search reads no body. Not thread-safe.
  *
  * <p>Folded text has no byte below the space, so such a byte ends each value and tells the fields of a column apart.
@@ -20,11 +19,9 @@ final class HeaderColumn {
     private static final int MAX_FIELD_BYTES = 2048;
 
     private final BytesRefBuilder values = new BytesRefBuilder();
-    private final IndexedRange.Column.Builder column = IndexedRange.Column.newBuilder();
-    /** The bytes of the current document's fields, by their terminators. */
+    /** The bytes of the fields, by their terminators. */
     private final int[] fieldBytes = new int[IndexSchema.SUBSTRING_FIELDS.size() + 2];
 
-    private int documentStart;
     private boolean hasOmission;
 
     void addValue(String fieldName, byte[] folded) {
@@ -80,36 +77,27 @@ final class HeaderColumn {
         return (byte) (IndexSchema.SUBSTRING_FIELDS.indexOf(fieldName) + 2);
     }
 
-    /** Adds a document without values before the current one. */
-    void insertEmptyDocument() {
-        column.addLengths(0);
-    }
-
-    void discardDocumentValues() {
-        values.setLength(documentStart);
-    }
-
-    void endDocument() {
-        if (hasOmission) {
-            values.append(OMISSION_MARK);
-            hasOmission = false;
-        }
-        Arrays.fill(fieldBytes, 0);
-        column.addLengths(values.length() - documentStart);
-        documentStart = values.length();
-    }
-
-    int getSizeBytes() {
-        return values.length();
-    }
-
-    /** Returns the column, and then empties it. */
-    IndexedRange.Column flushColumn() {
-        IndexedRange.Column result = column.setValues(ByteString.copyFrom(values.bytes(), 0, documentStart))
-                .build();
-        column.clear();
+    void clear() {
         values.clear();
-        documentStart = 0;
-        return result;
+        Arrays.fill(fieldBytes, 0);
+        hasOmission = false;
+    }
+
+    int measureEncoding() {
+        return Character.BYTES + values.length() + (hasOmission ? 1 : 0);
+    }
+
+    void encodeValues(ByteBuffer target) {
+        target.putChar((char) (measureEncoding() - Character.BYTES)).put(values.bytes(), 0, values.length());
+        if (hasOmission) {
+            target.put(OMISSION_MARK);
+        }
+    }
+
+    /** Appends the encoded values at the position of {@code source} to {@code target}, and advances the position. */
+    static void decodeValues(ByteBuffer source, BytesRefBuilder target) {
+        int length = source.getChar();
+        target.append(source.array(), source.position(), length);
+        source.position(source.position() + length);
     }
 }

@@ -1,6 +1,7 @@
 package io.stageflow.mail.search;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
@@ -72,6 +73,12 @@ public final class IndexStage implements BatchedDeferredStage {
             }
 
             @Override
+            public void addSummary(KeyedOutput output, ByteBuffer summary) {
+                observeOutput(output, observations);
+                builder.addSummary(output, summary);
+            }
+
+            @Override
             public void addFallback(KeyedOutput output) {
                 observeOutput(output, observations);
                 builder.addUnanalyzed(output);
@@ -117,6 +124,11 @@ public final class IndexStage implements BatchedDeferredStage {
     @Override
     public int getMaxBatchLength() {
         return MAX_BATCH_LENGTH;
+    }
+
+    @Override
+    public boolean acceptsSummary(KeyedOutput output, ByteBuffer summary) {
+        return MessageSummarizer.isUsable(summary, IndexOutputs.decodeOutput(output).getHeaderPrefix().asReadOnlyByteBuffer());
     }
 
     @Override

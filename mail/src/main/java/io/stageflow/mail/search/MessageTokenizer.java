@@ -115,10 +115,18 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
      * {@code body}. The content at {@code attachmentOffsets} is not read.
      */
     final void tokenizeMessage(byte[] headerPrefix, Body body, List<Long> attachmentOffsets) throws IOException {
-        hasDate = false;
-        discardWord();
+        startMessage();
         HeaderParser.parseFields(headerPrefix, this);
         MimeExtractor.extractMessage(body, attachmentOffsets, this);
+        endMessage();
+    }
+
+    void startMessage() {
+        hasDate = false;
+        discardWord();
+    }
+
+    final void endMessage() {
         addSentDay("");
     }
 }

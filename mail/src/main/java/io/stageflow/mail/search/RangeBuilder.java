@@ -1,37 +1,53 @@
 package io.stageflow.mail.search;
 
+import org.apache.lucene.util.ArrayUtil;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
-import io.stageflow.mail.mime.HeaderField;
 import io.stageflow.mail.proto.IndexOutput;
 import io.stageflow.mail.proto.IndexedRange;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.ByteBuffersIndexOutput;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the messages of one range into an {@code IndexedRange}. It keeps its arrays for the next range. Not
  * thread-safe.
  */
-final class RangeBuilder extends MessageTokenizer {
+final class RangeBuilder {
     /** A message with this many distinct words in its body or in its header is scanned by each search instead. */
     private static final int MAX_WORD_COUNT = 40_000;
 
-    private static final Map<String, Integer> COLUMN_INDEXES = Stream.concat(
-                    IndexSchema.SUBSTRING_FIELDS.stream(), IndexSchema.HEADER_COLUMNS.stream())
-            .collect(Collectors.toMap(
-                    name -> name, name -> IndexSchema.HEADER_COLUMNS.indexOf(IndexSchema.getColumnName(name))));
+    /** The values of one {@link HeaderColumn} for the documents so far. */
+    private static final class RangeColumn {
+        final BytesRefBuilder values = new BytesRefBuilder();
+        final IndexedRange.Column.Builder column = IndexedRange.Column.newBuilder();
+        int documentStart;
+
+        void endDocument() {
+            column.addLengths(values.length() - documentStart);
+            documentStart = values.length();
+        }
+
+        /** Returns the column, and then empties it. */
+        IndexedRange.Column flushColumn() {
+            IndexedRange.Column result = column.setValues(ByteString.copyFrom(values.bytes(), 0, documentStart))
+                    .build();
+            column.clear();
+            values.clear();
+            documentStart = 0;
+            return result;
+        }
+    }
 
     private final FieldInverter keys = new FieldInverter();
     private final FieldInverter headerWords = new FieldInverter();
@@ -41,21 +57,20 @@ final class RangeBuilder extends MessageTokenizer {
     private final List<FieldInverter> fields = List.of(bodyWords, headerWords, keys);
 
     private final TermSorter sorter = new TermSorter();
-    private final List<HeaderColumn> columns =
-            IndexSchema.HEADER_COLUMNS.stream().map(_ -> new HeaderColumn()).toList();
+    private final List<RangeColumn> columns =
+            IndexSchema.HEADER_COLUMNS.stream().map(_ -> new RangeColumn()).toList();
     private final IndexedRange.Builder range = IndexedRange.newBuilder();
     private final ByteBuffersDataOutput postings = ByteBuffersDataOutput.newResettableInstance();
+    private final MessageSummarizer summarizer = new MessageSummarizer(MAX_WORD_COUNT);
 
-    /** Header fields that need no decoding. Tokenizing them together is faster than one at a time. */
-    private final byte[] plainFields = new byte[4 * BLOCK_LENGTH];
-
-    private final int[] numberBounds = new int[MAX_WORD_BYTES + BLOCK_LENGTH];
-
-    private int plainFieldsLength;
     /** The outputs of the current message. Its document stays open, because more recipients may follow. */
     private final List<KeyedOutput> currentOutputs = new ArrayList<>();
 
-    private @Nullable Body currentBody;
+    /** The body or the summary from which the current message was added. */
+    private @Nullable Object currentSource;
+
+    private boolean isCurrentAnalyzed;
+    private byte[] summaryBytes = {};
     private BytesRef partitionTerm = new BytesRef();
 
     void startRange(int partitionId) {
@@ -64,16 +79,43 @@ final class RangeBuilder extends MessageTokenizer {
 
     /** Adds a message; sequences must ascend. After an exception, the next call must be {@link #addUnanalyzed}. */
     void addMessage(KeyedOutput output, Body body) throws IOException {
-        if (body.equals(currentBody) && isCurrentMessage(output)) {
+        if (!addRecipient(output, body)) {
+            IndexOutput stored = IndexOutputs.decodeOutput(output);
+            byte[] summary = summarizer.summarizeMessage(
+                    stored.getHeaderPrefix().toByteArray(), body, stored.getAttachmentOffsetsList());
+            startMessage(output, body, summary == null ? null : ByteBuffer.wrap(summary));
+        }
+    }
+
+    /** Like {@link #addMessage}, for a {@code summary} that {@linkplain MessageSummarizer#isUsable is usable}. */
+    void addSummary(KeyedOutput output, ByteBuffer summary) {
+        if (!addRecipient(output, summary)) {
+            int length = summary.remaining();
+            summaryBytes = ArrayUtil.growNoCopy(summaryBytes, length);
+            summary.get(summary.position(), summaryBytes, 0, length);
+            startMessage(output, summary, ByteBuffer.wrap(summaryBytes, 0, length));
+        }
+    }
+
+    /** Adds {@code output} to the current message if it belongs there, and otherwise ends that message. */
+    private boolean addRecipient(KeyedOutput output, Object source) {
+        if (isCurrentMessage(output) && source.equals(currentSource)) {
             currentOutputs.add(output);
-            return;
+            return true;
         }
         endMessage();
-        plainFieldsLength = 0;
-        IndexOutput stored = IndexOutputs.decodeOutput(output);
-        tokenizeMessage(stored.getHeaderPrefix().toByteArray(), body, stored.getAttachmentOffsetsList());
-        flushPlainFields();
-        currentBody = body;
+        return false;
+    }
+
+    private void startMessage(KeyedOutput output, Object source, @Nullable ByteBuffer summary) {
+        if (summary != null) {
+            MessageSummarizer.skipHeader(summary);
+            headerWords.addEncodedTerms(summary);
+            bodyWords.addEncodedTerms(summary);
+            columns.forEach(column -> HeaderColumn.decodeValues(summary, column.values));
+        }
+        isCurrentAnalyzed = summary != null;
+        currentSource = source;
         currentOutputs.add(output);
     }
 
@@ -92,7 +134,7 @@ final class RangeBuilder extends MessageTokenizer {
     }
 
     private void endMessage() {
-        if (Math.max(headerWords.countDocumentTerms(), bodyWords.countDocumentTerms()) >= MAX_WORD_COUNT) {
+        if (!isCurrentAnalyzed) {
             currentOutputs.forEach(this::endUnanalyzedDocument);
         } else if (currentOutputs.size() == 1) {
             endDocument(IndexSchema.createMailboxTerm(currentOutputs.getFirst().key()), currentOutputs.getFirst());
@@ -101,13 +143,13 @@ final class RangeBuilder extends MessageTokenizer {
             endDocument(IndexSchema.createContentTerm(), currentOutputs.getLast());
         }
         currentOutputs.clear();
-        currentBody = null;
+        currentSource = null;
     }
 
     private void insertRecipientDocument(KeyedOutput output) {
         headerWords.insertEmptyDocument();
         bodyWords.insertEmptyDocument();
-        columns.forEach(HeaderColumn::insertEmptyDocument);
+        columns.forEach(column -> column.column.addLengths(0));
         addKey(IndexSchema.createRecipientTerm());
         endKeys(IndexSchema.createMailboxTerm(output.key()), output);
     }
@@ -115,7 +157,7 @@ final class RangeBuilder extends MessageTokenizer {
     private void endUnanalyzedDocument(KeyedOutput output) {
         headerWords.discardDocumentTerms();
         bodyWords.discardDocumentTerms();
-        columns.forEach(HeaderColumn::discardDocumentValues);
+        columns.forEach(column -> column.values.setLength(column.documentStart));
         addKey(IndexSchema.createUnanalyzedTerm());
         endDocument(IndexSchema.createMailboxTerm(output.key()), output);
     }
@@ -123,8 +165,8 @@ final class RangeBuilder extends MessageTokenizer {
     /** Returns the estimated heap size of the documents so far. */
     long getSizeBytes() {
         long sizeBytes = keys.getSizeBytes() + headerWords.getSizeBytes() + bodyWords.getSizeBytes();
-        for (HeaderColumn column : columns) {
-            sizeBytes += 2L * column.getSizeBytes();
+        for (RangeColumn column : columns) {
+            sizeBytes += 2L * column.values.length();
         }
         return sizeBytes;
     }
@@ -150,60 +192,10 @@ final class RangeBuilder extends MessageTokenizer {
         return List.of(result);
     }
 
-    @Override
-    public void onHeader(HeaderField field) {
-        if (field.getRawLength() >= plainFields.length || isDisplayed(field) || !field.isPlainAscii()) {
-            super.onHeader(field);
-            return;
-        }
-        if (plainFieldsLength + field.getRawLength() >= plainFields.length) {
-            flushPlainFields();
-        }
-        field.copyRawBytes(plainFields, plainFieldsLength);
-        plainFieldsLength += field.getRawLength();
-        plainFields[plainFieldsLength++] = ' ';
-        if (field.isTopLevel()
-                && (COLUMN_INDEXES.containsKey(field.getName())
-                        || field.getName().equals(SentDays.SOURCE_NAME))) {
-            addMessageField(field.getName(), field.decodeValue());
-        }
-    }
-
-    @Override
-    void onWords(byte[] text, int[] bounds, int wordCount) {
-        FieldInverter field = isInBody ? bodyWords : headerWords;
-        if (field.countDocumentTerms() < MAX_WORD_COUNT) {
-            field.addTerms(text, bounds, wordCount);
-            if (isInBody) {
-                field.addTerms(text, numberBounds, EmbeddedNumbers.findAll(text, bounds, wordCount, numberBounds));
-            }
-        }
-    }
-
-    @Override
-    void onMessageField(String name, String value) {
-        int columnIndex = COLUMN_INDEXES.getOrDefault(name, -1);
-        if (columnIndex >= 0) {
-            columns.get(columnIndex).addValue(name, TextFolding.foldText(value));
-        }
-    }
-
-    @Override
-    void onWord(byte[] word, int offset, int length) {
-        onWords(word, new int[] {offset, offset + length}, 1);
-    }
-
-    private void flushPlainFields() {
-        isInBody = false;
-        addAsciiText(plainFields, plainFieldsLength);
-        endWord();
-        plainFieldsLength = 0;
-    }
-
     private void endDocument(BytesRef key, KeyedOutput output) {
         headerWords.endDocument();
         bodyWords.endDocument();
-        columns.forEach(HeaderColumn::endDocument);
+        columns.forEach(RangeColumn::endDocument);
         endKeys(key, output);
     }
 
@@ -215,6 +207,6 @@ final class RangeBuilder extends MessageTokenizer {
     }
 
     private void addKey(BytesRef term) {
-        keys.addTerms(TermBytes.addPadding(term), new int[] {0, term.length}, 1);
+        keys.addTerm(TermBytes.addPadding(term), term.length);
     }
 }

@@ -44,7 +44,7 @@ class TermEntry {
         lastDocument = document;
     }
 
-    /** Adds {@code documents[start, end)}, which are below 2^14. */
+    /** Adds {@code documents[start, end)}, which are below 2^14, without repeats. */
     final void addDocuments(short[] documents, int start, int end) {
         int offset = gapsOffset + gapsLength;
         int previous = lastDocument;
@@ -53,7 +53,7 @@ class TermEntry {
             int hasSecond = (0x7f - gap) >>> 31;
             bytes[offset] = (byte) ((0x80 >> hasSecond) | (gap >> (Byte.SIZE * hasSecond)));
             bytes[offset + 1] = (byte) gap;
-            offset += 1 + hasSecond;
+            offset += (-gap >>> 31) + hasSecond;
             previous = documents[index];
         }
         gapsLength = offset - gapsOffset;

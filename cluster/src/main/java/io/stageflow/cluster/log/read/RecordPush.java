@@ -1,5 +1,11 @@
 package io.stageflow.cluster.log.read;
 
+import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import io.stageflow.cluster.membership.FormatVersions;
+import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.core.graph.Body;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.io.MemoryShare;
@@ -21,127 +27,152 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records that travel with their deliveries, so that a deferred stage on the partition's leader need not read them.
- * Owned by the event loop.
+ * The records and {@linkplain Body#getSummaryConsumer summaries} that travel with their deliveries, so that a deferred
+ * stage on the partition's leader need not read the bodies. Owned by the event loop.
  *
  * <p>The bodies of one partition are spread over all nodes, so in a large cluster each read would be a request of its
- * own. A pushed record adds only bytes to a request that is sent anyway. Any record may be dropped; it is then read as
- * usual.
+ * own. A push adds only bytes to a request that is sent anyway. A summary takes the place of its record. Either may be
+ * dropped; the body is then read as usual.
  */
 public final class RecordPush {
-    /** The records of a backlog of this age exceed the memory of a saturated node, so none is pushed. */
-    private static final long MAX_BACKLOG_AGE_NANOS = Duration.ofSeconds(15).toNanos();
+    /** A leader keeps what it receives for this long. While the backlog is older, no record is pushed. */
+    public static final long RETENTION_NANOS = Duration.ofSeconds(15).toNanos();
+
+    /** A writer keeps a summary this long for the further partitions that its request may have. */
+    private static final long WRITER_RETENTION_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** Relaying a larger record costs more CPU than a request that reads it. */
     private static final int MAX_RECORD_SIZE_BYTES = 32 << 10;
 
-    private static final int ENTRY_OVERHEAD_BYTES = 128;
+    private static final int MAX_SUMMARY_BYTES_PER_BATCH = 1 << 20;
 
-    private record Entry(byte[] record, long addedNanos) {}
+    private record NewSummary(PushedRecord pushed, int keyCount) {}
 
-    /**
-     * When full, drops the new record rather than one younger than {@code retentionNanos}. Records are used in order,
-     * so evicting the oldest would make every read of a backlog a miss.
-     */
-    private final class Cache {
-        final LinkedHashMap<ByteString, Entry> records = new LinkedHashMap<>();
-        final long maxBytes;
-        private final long retentionNanos;
-        private long sizeBytes;
-
-        Cache(long maxBytes, long retentionNanos) {
-            this.retentionNanos = retentionNanos;
-            this.maxBytes = maxBytes;
-        }
-
-        void addRecord(ByteString reference, byte[] record) {
-            long nowNanos = clock.getNanoTime();
-            if (record.length <= MAX_RECORD_SIZE_BYTES
-                    && records.putIfAbsent(reference, new Entry(record, nowNanos)) == null) {
-                sizeBytes += record.length + ENTRY_OVERHEAD_BYTES;
-                while (sizeBytes > maxBytes) {
-                    Map.Entry<ByteString, Entry> oldest = records.firstEntry();
-                    removeRecord(
-                            nowNanos - oldest.getValue().addedNanos() < retentionNanos ? reference : oldest.getKey());
-                }
-            }
-        }
-
-        byte @Nullable [] removeRecord(ByteString reference) {
-            Entry entry = records.remove(reference);
-            if (entry == null) {
-                return null;
-            }
-            sizeBytes -= entry.record().length + ENTRY_OVERHEAD_BYTES;
-            return entry.record();
-        }
-    }
-
-    private final Clock clock;
+    private final NodeEnvironment environment;
     private final Membership membership;
-    private final Cache appendedRecords;
-    private final Cache receivedRecords;
+    private final PushCache appended;
+    private final PushCache received;
+
+    /** From the stages' threads. Each belongs to an admitted request, whose delivery empties the queue. */
+    private final Queue<NewSummary> newSummaries = new ConcurrentLinkedQueue<>();
+
     private long backlogAgeNanos;
     private long hitCount;
 
     public RecordPush(NodeEnvironment environment, Membership membership) {
-        this.clock = environment.getEventLoop();
+        this.environment = environment;
         this.membership = membership;
         long budgetBytes = MemoryShare.PUSHED_RECORDS.getBytes(environment);
         long appendedBytes = budgetBytes / 4;
-        appendedRecords = new Cache(appendedBytes, 0);
-        receivedRecords = new Cache(budgetBytes - appendedBytes, MAX_BACKLOG_AGE_NANOS);
+        appended = new PushCache(environment.getEventLoop(), appendedBytes, /* retentionNanos= */ 0);
+        received = new PushCache(environment.getEventLoop(), budgetBytes - appendedBytes, RETENTION_NANOS);
         environment.getMetrics().registerCounter("log_pushed_reads", "Record reads that a pushed record replaced", () ->
                 (double) hitCount);
     }
 
+    /** Returns null unless summaries are in use. The result is thread-safe. */
+    public @Nullable Consumer<byte[]> createSummaryConsumer(BodyReference reference, int keyCount) {
+        if (membership.getMap().formatVersion() < FormatVersions.SUMMARIES
+                || !environment.isEnabled(Mechanism.SUMMARIES)) {
+            return null;
+        }
+        return summary -> {
+            if (summary.length > 0 && summary.length <= Body.MAX_SUMMARY_BYTES) {
+                newSummaries.add(new NewSummary(
+                        PushedRecord.newBuilder()
+                                .setBodyReference(wrapReference(reference))
+                                .setSummary(UnsafeByteOperations.unsafeWrap(summary))
+                                .build(),
+                        keyCount));
+            }
+        };
+    }
+
     /**
-     * Removes the appended records of {@code references}, and returns up to {@code maxBytes} that {@code nodeId} lacks.
+     * Returns the summaries of {@code references} for one partition and, for the others, up to {@code maxRecordBytes} of
+     * records that {@code nodeId} lacks.
      */
-    public List<PushedRecord> takeAppendedRecords(List<ByteString> references, int nodeId, int maxBytes) {
+    public List<PushedRecord> takeAppendedRecords(List<ByteString> references, int nodeId, int maxRecordBytes) {
+        collectSummaries();
         ClusterMap map = membership.getMap();
-        List<PushedRecord> records = new ArrayList<>();
-        int remainingBytes = maxBytes;
+        List<PushedRecord> selected = new ArrayList<>();
+        int recordBytes = 0;
+        int summaryBytes = 0;
         for (ByteString reference : references) {
-            byte[] record = appendedRecords.removeRecord(reference);
-            if (record != null
-                    && record.length <= remainingBytes
-                    && backlogAgeNanos < MAX_BACKLOG_AGE_NANOS
+            PushedRecord pushed = appended.takeEntry(reference);
+            if (pushed == null) {
+                continue;
+            }
+            if (PushCache.isSummary(pushed)) {
+                summaryBytes += pushed.getSummary().size();
+                if (summaryBytes <= MAX_SUMMARY_BYTES_PER_BATCH) {
+                    selected.add(pushed);
+                }
+            } else if (recordBytes + pushed.getRecord().size() <= maxRecordBytes
+                    && backlogAgeNanos < RETENTION_NANOS
                     && !RecordLocation.decode(reference.toByteArray())
                             .listNodeIds(map)
                             .contains(nodeId)) {
-                remainingBytes -= record.length;
-                records.add(wrapRecord(reference, record));
+                recordBytes += pushed.getRecord().size();
+                selected.add(pushed);
             }
         }
-        return records;
+        return selected;
     }
 
     public void addReceivedRecords(List<PushedRecord> records) {
-        records.forEach(pushed -> receivedRecords.addRecord(
-                pushed.getBodyReference(), pushed.getRecord().toByteArray()));
+        records.forEach(pushed -> received.addEntry(pushed, /* useCount= */ 1));
     }
 
     /**
-     * Sets the age of the oldest output that a deferred stage has yet to process. Called once per heartbeat interval.
+     * Sets the age of the oldest output that a deferred stage has yet to process, and drops what has expired. Called
+     * once per heartbeat interval.
      */
     public void setBacklogAgeNanos(long ageNanos) {
         backlogAgeNanos = ageNanos;
+        collectSummaries();
+        appended.removeOlderEntries(WRITER_RETENTION_NANOS);
+        received.removeOlderEntries(RETENTION_NANOS);
     }
 
     /** Removes and returns received records of {@code references}, to pass them on to another node. */
     public List<PushedRecord> takeReceivedRecords(List<BodyReference> references) {
         List<PushedRecord> records = new ArrayList<>();
-        long remainingBytes = receivedRecords.maxBytes / 3;
+        long remainingBytes = getMaxBytesPerRange();
         for (BodyReference reference : references) {
-            ByteString key = UnsafeByteOperations.unsafeWrap(reference.encoded());
-            byte[] record = remainingBytes > 0 ? receivedRecords.removeRecord(key) : null;
-            if (record != null) {
-                remainingBytes -= record.length;
-                records.add(wrapRecord(key, record));
+            PushedRecord pushed = remainingBytes > 0 ? takeReceivedRecord(wrapReference(reference)) : null;
+            if (pushed != null) {
+                remainingBytes -= pushed.getRecord().size();
+                records.add(pushed);
             }
         }
         return records;
+    }
+
+    public long getMaxBytesPerRange() {
+        return received.maxBytes / 3;
+    }
+
+    /** Returns a received summary, which stays until {@link #releaseSummary}. */
+    public @Nullable PushedRecord findSummary(ByteString reference) {
+        PushedRecord pushed = received.findEntry(reference);
+        return pushed != null && PushCache.isSummary(pushed) ? pushed : null;
+    }
+
+    /** One partition no longer needs the summary. */
+    public void releaseSummary(ByteString reference) {
+        if (findSummary(reference) != null) {
+            received.takeEntry(reference);
+        }
+    }
+
+    public boolean hasReceivedSummaries() {
+        return received.hasSummaries();
+    }
+
+    /** Returns the used share of the memory for received records and summaries. */
+    public double getFillRatio() {
+        return received.getFillRatio();
     }
 
     public static PushedRecord wrapRecord(ByteString reference, byte[] record) {
@@ -152,19 +183,38 @@ public final class RecordPush {
     }
 
     public void addAppendedRecords(RecordLocation first, List<byte[]> records) {
+        collectSummaries();
         for (int index = 0; index < records.size(); index++) {
-            appendedRecords.addRecord(first.addToSequence(index).toByteString(), records.get(index));
+            if (records.get(index).length <= MAX_RECORD_SIZE_BYTES) {
+                appended.addEntry(
+                        wrapRecord(first.addToSequence(index).toByteString(), records.get(index)), /* useCount= */ 1);
+            }
         }
     }
 
     /** Removes and returns a received record. If there is no intact one, returns the result of {@code fallback}. */
     CompletableFuture<byte[]> takeReceivedRecord(
             RecordLocation location, Supplier<CompletableFuture<byte[]>> fallback) {
-        byte[] record = receivedRecords.removeRecord(location.toByteString());
+        PushedRecord pushed = takeReceivedRecord(location.toByteString());
+        byte[] record = pushed == null ? null : pushed.getRecord().toByteArray();
         if (record == null || !RecordCodec.isIntact(location.messageId(), record)) {
             return fallback.get();
         }
         hitCount++;
         return CompletableFuture.completedFuture(record);
+    }
+
+    private @Nullable PushedRecord takeReceivedRecord(ByteString reference) {
+        return findSummary(reference) == null ? received.takeEntry(reference) : null;
+    }
+
+    private void collectSummaries() {
+        for (NewSummary summary = newSummaries.poll(); summary != null; summary = newSummaries.poll()) {
+            appended.addEntry(summary.pushed(), summary.keyCount());
+        }
+    }
+
+    private static ByteString wrapReference(BodyReference reference) {
+        return UnsafeByteOperations.unsafeWrap(reference.encoded());
     }
 }

@@ -1,5 +1,6 @@
 package io.stageflow.cluster.log.replicated;
 
+import io.stageflow.cluster.log.read.SummarizedBody;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.io.Futures;
@@ -356,7 +357,20 @@ public final class ReplicatedLog implements MessageLog {
 
     @Override
     public Body createBody(RecordContent content, Priority priority) {
-        return prependChunks(content.chunks(), Body.wrap(content.tail()), chunk -> openRecentChunk(chunk, priority));
+        Body body =
+                prependChunks(content.chunks(), Body.wrap(content.tail()), chunk -> openRecentChunk(chunk, priority));
+        return content.summaryConsumer() == null ? body : new SummarizedBody(body, content.summaryConsumer());
+    }
+
+    @Override
+    public RecordContent requestSummary(RecordContent content, BodyReference reference) {
+        return new RecordContent(
+                content.predecessorSequence(),
+                content.keys(),
+                content.input(),
+                content.chunks(),
+                content.tail(),
+                recordPush.createSummaryConsumer(reference, content.keys().size()));
     }
 
     private static Body prependChunks(

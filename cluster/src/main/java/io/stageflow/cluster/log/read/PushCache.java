@@ -1,0 +1,109 @@
+package io.stageflow.cluster.log.read;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.keyed.proto.PushedRecord;
+import io.stageflow.core.scheduler.Clock;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The records and summaries of a {@link RecordPush} by body reference, oldest first. Owned by the event loop. */
+final class PushCache {
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+    private static final class Entry {
+        final PushedRecord pushed;
+        final long addedNanos;
+        int remainingUseCount;
+
+        Entry(PushedRecord pushed, long addedNanos, int useCount) {
+            this.pushed = pushed;
+            this.addedNanos = addedNanos;
+            this.remainingUseCount = useCount;
+        }
+    }
+
+    final long maxBytes;
+    private final Clock clock;
+    private final long retentionNanos;
+    private final LinkedHashMap<ByteString, Entry> entries = new LinkedHashMap<>();
+    private long sizeBytes;
+    private int summaryCount;
+
+    /**
+     * When full, the cache drops the new entry rather than one younger than {@code retentionNanos}. Entries are used in
+     * order, so evicting the oldest would make every read of a backlog a miss.
+     */
+    PushCache(Clock clock, long maxBytes, long retentionNanos) {
+        this.clock = clock;
+        this.maxBytes = maxBytes;
+        this.retentionNanos = retentionNanos;
+    }
+
+    /** Keeps {@code pushed} for {@code useCount} more calls of {@link #takeEntry}. A summary replaces a record. */
+    void addEntry(PushedRecord pushed, int useCount) {
+        ByteString reference = pushed.getBodyReference();
+        Entry existing = entries.get(reference);
+        if (existing != null && (isSummary(existing.pushed) || !isSummary(pushed))) {
+            existing.remainingUseCount += isSummary(pushed) ? useCount : 0;
+            return;
+        }
+        removeEntry(reference);
+        long nowNanos = clock.getNanoTime();
+        entries.put(reference, new Entry(pushed, nowNanos, useCount));
+        countEntry(pushed, 1);
+        while (sizeBytes > maxBytes) {
+            Entry oldest = entries.firstEntry().getValue();
+            removeEntry(nowNanos - oldest.addedNanos < retentionNanos ? reference : oldest.pushed.getBodyReference());
+        }
+    }
+
+    @Nullable
+    PushedRecord findEntry(ByteString reference) {
+        Entry entry = entries.get(reference);
+        return entry == null ? null : entry.pushed;
+    }
+
+    /** Uses an entry once. */
+    @Nullable
+    PushedRecord takeEntry(ByteString reference) {
+        Entry entry = entries.get(reference);
+        if (entry == null) {
+            return null;
+        }
+        if (--entry.remainingUseCount <= 0) {
+            removeEntry(reference);
+        }
+        return entry.pushed;
+    }
+
+    void removeOlderEntries(long ageNanos) {
+        long nowNanos = clock.getNanoTime();
+        while (!entries.isEmpty() && nowNanos - entries.firstEntry().getValue().addedNanos > ageNanos) {
+            removeEntry(entries.firstEntry().getKey());
+        }
+    }
+
+    double getFillRatio() {
+        return (double) sizeBytes / (double) maxBytes;
+    }
+
+    boolean hasSummaries() {
+        return summaryCount > 0;
+    }
+
+    static boolean isSummary(PushedRecord pushed) {
+        return !pushed.getSummary().isEmpty();
+    }
+
+    private void removeEntry(ByteString reference) {
+        Entry entry = entries.remove(reference);
+        if (entry != null) {
+            countEntry(entry.pushed, -1);
+        }
+    }
+
+    private void countEntry(PushedRecord pushed, int sign) {
+        sizeBytes += (long) sign * (pushed.getRecord().size() + pushed.getSummary().size() + ENTRY_OVERHEAD_BYTES);
+        summaryCount += isSummary(pushed) ? sign : 0;
+    }
+}
