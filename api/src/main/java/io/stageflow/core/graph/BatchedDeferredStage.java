@@ -1,7 +1,7 @@
 package io.stageflow.core.graph;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The general form of a {@link DeferredStage}, for a stage that shares work between the outputs of a range. */
@@ -22,8 +22,8 @@ public interface BatchedDeferredStage {
     }
 
     /**
-     * Whether {@code summary}, which a stateless stage of any build left for the {@linkplain Body#getSummaryConsumer body}
-     * of {@code output}, replaces that body. Runs on the event loop.
+     * Whether {@code summary}, which a stateless stage of any build left for the {@linkplain Body#getSummaryConsumer
+     * body} of {@code output}, replaces that body. Runs on the event loop.
      */
     default boolean acceptsSummary(KeyedOutput output, ByteBuffer summary) {
         return false;

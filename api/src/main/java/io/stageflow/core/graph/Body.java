@@ -1,8 +1,8 @@
 package io.stageflow.core.graph;
 
-import java.util.function.Consumer;
 import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +47,9 @@ public interface Body {
     }
 
     /**
-     * Returns where a stateless stage may leave a summary of this body, or null if none would be used. The summary travels
-     * with the deliveries, and spares a {@linkplain BatchedDeferredStage#acceptsSummary deferred stage} the read. It is
-     * not durable, and may be dropped. One above {@link #MAX_SUMMARY_BYTES} always is.
+     * Returns where a stateless stage may leave a summary of this body, or null if none would be used. The summary
+     * travels with the deliveries, and spares a {@linkplain BatchedDeferredStage#acceptsSummary deferred stage} the
+     * read. It is not durable, and may be dropped. One above {@link #MAX_SUMMARY_BYTES} always is.
      */
     default @Nullable Consumer<byte[]> getSummaryConsumer() {
         return null;

@@ -1,7 +1,7 @@
 package io.stageflow.core.graph;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Collects the results of one range of outputs. Threads use it one at a time. After a failure it may be abandoned. */

@@ -1,12 +1,12 @@
 package io.stageflow.core.stage;
 
-import java.util.function.Consumer;
 import io.stageflow.core.graph.Body;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -54,9 +54,16 @@ final class ProcessorTable {
         processors.values().forEach(processor -> processor.hasFailed = false);
     }
 
-    /** Returns one of {@code memberIds} or, with {@code includesPartners}, any partner. Empty if none has a credit. {@code prefersLocalNode} saves a transfer of summaries. */
+    /**
+     * Returns one of {@code memberIds} or, with {@code includesPartners}, any partner. Empty if none has a credit.
+     * {@code prefersLocalNode} saves a transfer of summaries.
+     */
     Optional<Integer> selectProcessor(
-            List<Integer> memberIds, List<Integer> holderIds, boolean includesPartners, boolean prefersLocalNode, Urgency urgency) {
+            List<Integer> memberIds,
+            List<Integer> holderIds,
+            boolean includesPartners,
+            boolean prefersLocalNode,
+            Urgency urgency) {
         // Urgent ranges take CPU from new requests, so several at once would make one node's goodput swing.
         // Under a CPU quota, a range finishes quickly at the expense of accepted work, so its latency says too little.
         return Stream.concat(
@@ -64,7 +71,8 @@ final class ProcessorTable {
                         partnerIds.stream().filter(nodeId -> includesPartners && !health.isAvoided(nodeId)))
                 .filter(nodeId -> isUrgent(urgency) || !context.mustDefer() || hasSpareCpu(nodeId))
                 .filter(nodeId -> hasCredit(nodeId, urgency))
-                .min(Comparator.comparing((Integer nodeId) -> !(prefersLocalNode && nodeId == context.environment().getNodeId()))
+                .min(Comparator.comparing((Integer nodeId) -> !(prefersLocalNode
+                                && nodeId == context.environment().getNodeId()))
                         .thenComparingInt(nodeId -> getProcessor(nodeId).outstandingUrgentCount)
                         .thenComparing(health::getCondition)
                         .thenComparing(nodeId -> !memberIds.contains(nodeId))

@@ -1,8 +1,5 @@
 package io.stageflow.cluster.deferred;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.nio.ByteBuffer;
 import io.stageflow.cluster.io.AttemptJournal;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
@@ -29,12 +26,15 @@ import io.stageflow.core.scheduler.TaskExecutor;
 import io.stageflow.core.stage.ApplicationFailures;
 import io.stageflow.core.util.SequenceSet;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -185,7 +185,10 @@ final class RangeProcessor {
     }
 
     /** An output with its body or its summary. It has neither if the body has been reclaimed. */
-    private record Item(KeyedOutput output, @Nullable Body body, @Nullable ByteBuffer summary) {}
+    private record Item(
+            KeyedOutput output,
+            @Nullable Body body,
+            @Nullable ByteBuffer summary) {}
 
     /** One range. The event loop and one task at a time use its fields in turn. */
     private final class Job {

@@ -1,9 +1,9 @@
 package io.stageflow.cluster.deferred;
 
-import io.stageflow.cluster.log.read.RecordPush;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A range goes to a node of the {@link ProcessorTable}, and to one more member when it is late. Its results go to
  * the two preferred holders, which keeps their coverage contiguous; the spare member stands in for a holder that is
- * down, slow or busy. Due outputs come first, then those whose summaries this node has, then the recent backlog. Old uncovered ones, those with one copy and gaps
- * in a fragmented coverage are repaired one range at a time, and not under overload.
+ * down, slow or busy. Due outputs come first, then those whose summaries this node has, then the recent backlog. Old
+ * uncovered ones, those with one copy and gaps in a fragmented coverage are repaired one range at a time, and not under
+ * overload.
  */
 final class RangeScheduler {
     static final int MIN_RANGE_LENGTH = 64;
@@ -251,8 +252,8 @@ final class RangeScheduler {
     }
 
     /**
-     * Assigns the ranges of {@code backlog} that have most of their summaries, even under overload, because a range costs
-     * several times as much once they are dropped. Returns false if there are no credits for all.
+     * Assigns the ranges of {@code backlog} that have most of their summaries, even under overload, because a range
+     * costs several times as much once they are dropped. Returns false if there are no credits for all.
      */
     private boolean assignSummarizedRanges(SequenceSet backlog) {
         RecordPush recordPush = context.recordPush();
@@ -386,10 +387,10 @@ final class RangeScheduler {
 
     /** Returns a request with the outputs and their summaries, or null if no attempt can start. */
     private ProcessRangeRequest.@Nullable Builder prepareAttempt(Assignment assignment, List<MemberView> holders) {
-        ProcessRangeRequest.Builder request = holders.isEmpty()
-                        || selectProcessor(assignment, holders).isEmpty()
-                ? null
-                : readRange(assignment.range);
+        ProcessRangeRequest.Builder request =
+                holders.isEmpty() || selectProcessor(assignment, holders).isEmpty()
+                        ? null
+                        : readRange(assignment.range);
         if (request != null && assignment.urgency != Urgency.REPAIR) {
             assignment.summaries = RangeSummaries.attachSummaries(context.recordPush(), request);
         }
@@ -484,7 +485,8 @@ final class RangeScheduler {
         response.getOutcomesList()
                 .forEach(outcome -> coverage.getMember(outcome.getNodeId()).recordOutcome(outcome));
         failedSequences.removeRange(assignment.range.start(), assignment.range.start() + response.getOutputCount());
-        assignment.summaries.releaseSummaries(context.recordPush(), assignment.range.start() + response.getOutputCount());
+        assignment.summaries.releaseSummaries(
+                context.recordPush(), assignment.range.start() + response.getOutputCount());
         assignments.remove(assignment);
         onCreditReturned.run();
     }

@@ -1,10 +1,10 @@
 package io.stageflow.cluster.deferred;
 
 import com.google.protobuf.ByteString;
-import io.stageflow.cluster.deferred.proto.ProcessRangeRequest;
-import io.stageflow.cluster.deferred.proto.RangeOutput;
 import io.stageflow.cluster.keyed.proto.PushedRecord;
 import io.stageflow.cluster.log.read.RecordPush;
+import io.stageflow.cluster.proto.ProcessRangeRequest;
+import io.stageflow.cluster.proto.RangeOutput;
 import java.util.ArrayDeque;
 
 /**

@@ -32,10 +32,15 @@ public enum Mechanism {
     /** Disabled: deferred stages keep up under overload too. */
     DEFERRAL,
     /**
-     * Disabled: stages leave no summaries, so the index reads every body, and an overload postpones all of it. That gives
-     * a short overload more goodput, and costs more CPU in all. See {@code journal/summaries.md}.
+     * Disabled: stages leave no summaries, so the index reads every body, and an overload postpones all of it. That
+     * gives a short overload more goodput, and costs more CPU in all. See {@code journal/summaries.md}.
      */
     SUMMARIES,
+    /**
+     * Disabled: a saturated node compresses as well as an idle one. Its text then takes 13% less space, and each
+     * message about 4% more CPU. Disable it where disks fill before CPUs do. See {@code journal/body-compression.md}.
+     */
+    ADAPTIVE_COMPRESSION,
     /**
      * Disabled: a saturated node handles every event at once. One-core nodes lose over a tenth of their peak, but
      * answer IMAP commands about 60 ms sooner while they are saturated. See {@code journal/cycles.md}.

@@ -1,13 +1,14 @@
 package io.stageflow.cluster.io;
 
 import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.stageflow.core.util.Base64Block;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -25,21 +26,17 @@ final class ZstdCodec {
     /** The search for a run reads a few bytes at this interval. */
     private static final int PROBE_INTERVAL_BYTES = 2048;
 
-    /**
-     * Set only the level. The context may belong to the zstd inside RocksDB's library, and the other setters always
-     * call zstd-jni's own version (journal/body-compression.md).
-     */
-    private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(1);
-
+    private final Map<Compression.Effort, ZstdCompressor> compressors = new EnumMap<>(Compression.Effort.class);
     private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
     private byte[] buffer = {};
 
     /** See {@link Compression#compressBytes}. */
-    int compressBytes(byte[] source, byte[] target) {
+    int compressBytes(byte[] source, byte[] target, Compression.Effort effort) {
+        ZstdCompressor compressor = compressors.computeIfAbsent(effort, ZstdCompressor::new);
         ByteBuffer runs = ByteBuffer.wrap(target).order(ByteOrder.LITTLE_ENDIAN).position(RUN_TABLE_OFFSET);
         int decodedLength = decodeRuns(source, runs);
         if (decodedLength == 0) {
-            return appendFrame(source, 0, source.length, target, 0);
+            return compressor.appendFrame(source, 0, source.length, target, 0);
         }
         runs.flip().putInt(RUN_TABLE_MAGIC).putInt(runs.limit() - RUN_TABLE_OFFSET);
         ByteBuffer text = ByteBuffer.wrap(buffer).position(decodedLength);
@@ -50,8 +47,8 @@ final class ZstdCodec {
             offset = start + new Base64Block(runs.getInt()).getEncodedSizeBytes() * runs.getInt();
         }
         text.put(source, offset, source.length - offset);
-        int textOffset = appendFrame(buffer, 0, decodedLength, target, runs.limit());
-        return appendFrame(buffer, decodedLength, text.position(), target, textOffset);
+        int textOffset = compressor.appendFrame(buffer, 0, decodedLength, target, runs.limit());
+        return compressor.appendFrame(buffer, decodedLength, text.position(), target, textOffset);
     }
 
     /**
@@ -146,13 +143,6 @@ final class ZstdCodec {
         int index = Base64Block.skipDigits(source, offset, offset + PROBE_INTERVAL_BYTES / 2);
         index += source[index] == '\r' ? 1 : 0;
         return source[index] == '\n' ? index + 1 : -1;
-    }
-
-    /** Compresses {@code source[start, end)} to {@code targetOffset}, and returns the offset after the frame. */
-    private int appendFrame(byte[] source, int start, int end, byte[] target, int targetOffset) {
-        return targetOffset
-                + compressor.compressByteArray(
-                        target, targetOffset, target.length - targetOffset, source, start, end - start);
     }
 
     private void reserveBuffer(int sizeBytes) {

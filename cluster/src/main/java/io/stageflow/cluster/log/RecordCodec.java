@@ -30,6 +30,11 @@ public final class RecordCodec {
     private RecordCodec() {}
 
     public static byte[] encodeRecord(MessageId messageId, RecordContent content, Compression compression) {
+        return encodeRecord(messageId, content, compression, Compression.Effort.NORMAL);
+    }
+
+    public static byte[] encodeRecord(
+            MessageId messageId, RecordContent content, Compression compression, Compression.Effort effort) {
         RecordHeader.Builder builder = RecordHeader.newBuilder()
                 .addAllKeys(content.keys())
                 .setPredecessorSequence(content.predecessorSequence())
@@ -43,7 +48,7 @@ public final class RecordCodec {
         int storedSize = tail.length;
         if (compression != Compression.NONE && storedSize >= MIN_COMPRESSED_SIZE_BYTES) {
             byte[] compressed = COMPRESSED_TAIL.get();
-            int compressedSize = compression.compressBytes(tail, compressed);
+            int compressedSize = compression.compressBytes(tail, compressed, effort);
             if (compressedSize <= storedSize - storedSize / MIN_SAVING_DIVISOR) {
                 builder.setCompression(COMPRESSIONS.indexOf(compression));
                 tail = compressed;

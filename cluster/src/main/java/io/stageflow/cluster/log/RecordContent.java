@@ -1,8 +1,8 @@
 package io.stageflow.cluster.log;
 
-import java.util.function.Consumer;
 import io.stageflow.core.graph.BodyReference;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,11 @@ public record RecordContent(
         byte[] tail,
         @Nullable Consumer<byte[]> summaryConsumer) {
     public RecordContent(
-            long predecessorSequence, List<String> keys, byte @Nullable [] input, List<BodyReference> chunks, byte[] tail) {
+            long predecessorSequence,
+            List<String> keys,
+            byte @Nullable [] input,
+            List<BodyReference> chunks,
+            byte[] tail) {
         this(predecessorSequence, keys, input, chunks, tail, null);
     }
 }

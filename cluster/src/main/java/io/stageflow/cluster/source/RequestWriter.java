@@ -203,7 +203,11 @@ final class RequestWriter {
                         request.markAcknowledged();
                         Futures.handleResult(
                                 environment,
-                                context.outputs().routeRequest(append.messageId(), commit.request(), context.log().requestSummary(content, reference)),
+                                context.outputs()
+                                        .routeRequest(
+                                                append.messageId(),
+                                                commit.request(),
+                                                context.log().requestSummary(content, reference)),
                                 items -> {
                                     request.markProcessed(items.getSerializedSize());
                                     resequencer.releaseRequest(request, route, items, reference);

@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,13 @@ class ZstdCodecTest {
     }
 
     @Test
+    void lowEffortStillCodesTextThatHasNoMatches() throws IOException {
+        byte[] source = HexFormat.of().formatHex(createRandomBytes(1000)).getBytes(US_ASCII);
+
+        assertThat(compressAndVerify(source, Compression.Effort.LOW).length).isLessThan(1200);
+    }
+
+    @Test
     void readsBase64InASingleFrame() throws IOException {
         byte[] source = Base64.getMimeEncoder().encode(createRandomBytes(10_000));
 
@@ -77,8 +85,13 @@ class ZstdCodecTest {
     }
 
     private static byte[] compressAndVerify(byte[] source) throws IOException {
+        compressAndVerify(source, Compression.Effort.LOW);
+        return compressAndVerify(source, Compression.Effort.NORMAL);
+    }
+
+    private static byte[] compressAndVerify(byte[] source, Compression.Effort effort) throws IOException {
         byte[] target = new byte[Compression.getMaxCompressedSizeBytes(source.length)];
-        byte[] compressed = Arrays.copyOf(target, Compression.ZSTD.compressBytes(source, target));
+        byte[] compressed = Arrays.copyOf(target, Compression.ZSTD.compressBytes(source, target, effort));
         assertThat(Arrays.mismatch(Compression.ZSTD.decompressBytes(compressed, 0, source.length), source))
                 .isEqualTo(-1);
         for (int minLength : new int[] {0, source.length / 3}) {

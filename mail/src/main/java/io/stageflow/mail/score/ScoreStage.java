@@ -1,7 +1,5 @@
 package io.stageflow.mail.score;
 
-import java.util.function.Consumer;
-import io.stageflow.mail.search.MessageSummarizer;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.StatelessStage;
@@ -12,7 +10,9 @@ import io.stageflow.mail.mime.MimeHandler;
 import io.stageflow.mail.mime.MimePart;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.search.MessageSummarizer;
 import java.io.IOException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Scores a message with the classifier and the signatures. Spam and viruses go to Junk; nothing is dropped. */
@@ -85,8 +85,8 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         FeatureSet features = extractor.startMessage();
         SignatureScanner scanner = new SignatureScanner(signatures.get());
         Verdicts verdicts = new Verdicts(hostname);
-        verdicts.setAttachmentOffsets(
-                MimeExtractor.extractMessage(body, new ScoringHandler(extractor, scanner, verdicts, excerpt, summarizer)));
+        verdicts.setAttachmentOffsets(MimeExtractor.extractMessage(
+                body, new ScoringHandler(extractor, scanner, verdicts, excerpt, summarizer)));
         double score = model.get().computeScore(features);
         verdicts.setSpamVerdict(score >= SpamModel.SPAM_THRESHOLD, score);
         verdicts.setSignature(scanner.getMatch());

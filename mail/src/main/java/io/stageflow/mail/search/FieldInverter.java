@@ -1,8 +1,8 @@
 package io.stageflow.mail.search;
 
-import java.nio.ByteBuffer;
 import io.stageflow.core.graph.DeferredBatch;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.util.ArrayUtil;

@@ -7,8 +7,8 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
 /**
- * The folded values of one or several header fields of one message. They become Lucene doc values, so
- * that a substring search reads no body. Not thread-safe.
+ * The folded values of one or several header fields of one message. They become Lucene doc values, so that a substring
+ * search reads no body. Not thread-safe.
  *
  * <p>Folded text has no byte below the space, so such a byte ends each value and tells the fields of a column apart.
  */

@@ -1,7 +1,6 @@
 package io.stageflow.mail.search;
 
 import com.google.protobuf.ByteString;
-import java.nio.ByteBuffer;
 import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
@@ -11,6 +10,7 @@ import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.mail.mime.MimeExtractor;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
@@ -128,7 +128,8 @@ public final class IndexStage implements BatchedDeferredStage {
 
     @Override
     public boolean acceptsSummary(KeyedOutput output, ByteBuffer summary) {
-        return MessageSummarizer.isUsable(summary, IndexOutputs.decodeOutput(output).getHeaderPrefix().asReadOnlyByteBuffer());
+        return MessageSummarizer.isUsable(
+                summary, IndexOutputs.decodeOutput(output).getHeaderPrefix().asReadOnlyByteBuffer());
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.stageflow.mail.search;
 
-import org.apache.lucene.util.ArrayUtil;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.core.graph.Body;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.ByteBuffersIndexOutput;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;

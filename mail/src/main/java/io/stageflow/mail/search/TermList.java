@@ -193,7 +193,8 @@ final class TermList {
         if (length <= 2 * Long.BYTES) {
             long head = ByteSearch.readWord(text, offset);
             long rest = TermBytes.readHead(text, offset + Long.BYTES, length - Long.BYTES);
-            int slot = 2 * (int) (((head + Long.reverseBytes(rest)) * HASH_MULTIPLIER) >>> (Long.SIZE - LONG_CACHE_BITS));
+            int slot =
+                    2 * (int) (((head + Long.reverseBytes(rest)) * HASH_MULTIPLIER) >>> (Long.SIZE - LONG_CACHE_BITS));
             if (((longCache[slot] ^ head) | (longCache[slot + 1] ^ rest)) == 0) {
                 return;
             }

@@ -19,5 +19,14 @@
  *                                                varints of TermBytes; bit 7 of termLength marks the optional part
  * seekPoint  = termHead(8) entryOffset(8)        little-endian
  * }</pre>
+ *
+ * <p>The summary of a message exists only in memory and between nodes. Integers are big-endian.
+ *
+ * <pre>{@code
+ * summary = analyzerVersion(4) prefixLength(4) headerPrefix terms{2} column{6} padding(16)
+ * terms   = run* 0(1)                            header words, then body words; a term may repeat
+ * run     = termLength(1) count(4) term{count} padding(max(0, 8 - termLength))
+ * column  = length(2) values                     see HeaderColumn
+ * }</pre>
  */
 package io.stageflow.mail.search;

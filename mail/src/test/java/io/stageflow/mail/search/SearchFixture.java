@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 /** One partition of mailboxes with a real index. Messages go straight to the outputs. */
 final class SearchFixture implements AutoCloseable {
     static final String MAILBOX = "user1";
-    private static final ScoreStage SCORE_STAGE = createScoreStage();
+    static final ScoreStage SCORE_STAGE = createScoreStage();
 
     final InMemoryDeferredStage index;
     final Map<String, UnavailableException> readFailuresByMessage = new HashMap<>();

@@ -1,8 +1,10 @@
 package io.stageflow.simulation.deferred;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.io.AttemptJournal;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.proto.PushedRecord;
 import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.MembershipService;
@@ -54,6 +56,7 @@ final class DeferredFixture {
 
     final Map<Integer, PeerHealth> peerHealthByNodeId = new HashMap<>();
 
+    private final Map<Integer, RecordPush> recordPushByNodeId = new HashMap<>();
     private final ClusterMap map;
     private final boolean keepsResults;
     /** If set, a batch is overfull after one output, and all later outputs repeat that one. */
@@ -67,6 +70,7 @@ final class DeferredFixture {
     int fullDiskNodeId = -1;
     int laggingNodeId = -1;
     boolean isOverloaded;
+    boolean pushesSummaries;
     int overloadedNodeId = -1;
 
     DeferredFixture(long seed) {
@@ -92,6 +96,17 @@ final class DeferredFixture {
 
     void emitOutputs(int ratePerSecond, int durationSeconds) {
         for (int step = 0; step < 10 * durationSeconds; step++) {
+            if (pushesSummaries) {
+                recordPushByNodeId
+                        .get(leaderId)
+                        .addReceivedRecords(LongStream.rangeClosed(lastSequence + 1, lastSequence + ratePerSecond / 10)
+                                .mapToObj(sequence -> PushedRecord.newBuilder()
+                                        .setBodyReference(ByteString.copyFrom(
+                                                ByteBuffer.allocate(8).putLong(0, sequence)))
+                                        .setSummary(ByteString.copyFromUtf8("summary"))
+                                        .build())
+                                .toList());
+            }
             lastSequence += ratePerSecond / 10;
             simulation.advanceTime(Duration.ofMillis(100));
         }
@@ -128,6 +143,7 @@ final class DeferredFixture {
         BooleanSupplier isRefusing = () -> isOverloaded || environment.getNodeId() == overloadedNodeId;
         membership.getPeerHealth().setOverloadSignal(isRefusing);
         Replica replica = new Replica(environment);
+        recordPushByNodeId.put(environment.getNodeId(), new RecordPush(environment, membership));
         DeferredRunner runner = new DeferredRunner(
                 environment,
                 rpc,
@@ -135,7 +151,7 @@ final class DeferredFixture {
                 replica,
                 replica,
                 replica,
-                new RecordPush(environment, membership),
+                recordPushByNodeId.get(environment.getNodeId()),
                 () -> environment.getNodeId() == fullDiskNodeId,
                 isRefusing,
                 new AttemptJournal(environment),

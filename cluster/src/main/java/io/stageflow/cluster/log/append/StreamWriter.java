@@ -2,6 +2,7 @@ package io.stageflow.cluster.log.append;
 
 import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.RecordCodec;
@@ -39,6 +40,9 @@ public final class StreamWriter {
     private static final int MAX_PENDING_CHUNK_COUNT = 2;
     /** Compressing a smaller batch costs less than passing it to a worker. */
     private static final int MIN_WORKER_BATCH_SIZE_BYTES = 32 << 10;
+
+    /** Above this CPU utilization without deferred work, the node is about to refuse requests. */
+    private static final double MAX_NORMAL_EFFORT_UTILIZATION = 0.75;
 
     private final LogContext context;
     private final PairAppender appender;
@@ -129,11 +133,19 @@ public final class StreamWriter {
         List<RecordContent> batchContents = List.copyOf(contents);
         List<Long> distances = List.copyOf(predecessorDistances);
         Compression compression = context.environment().getBodyCompression();
+        Compression.Effort effort =
+                context.environment().getLoadMonitor().getLoad().cpuUtilization() > MAX_NORMAL_EFFORT_UTILIZATION
+                                && context.environment().isEnabled(Mechanism.ADAPTIVE_COMPRESSION)
+                        ? Compression.Effort.LOW
+                        : Compression.Effort.NORMAL;
         Supplier<PairAppender.Batch> encoder = () -> {
             List<byte[]> records = new ArrayList<>(batchContents.size());
             for (RecordContent content : batchContents) {
                 records.add(RecordCodec.encodeRecord(
-                        new MessageId(first.streamId(), first.sequence() + records.size()), content, compression));
+                        new MessageId(first.streamId(), first.sequence() + records.size()),
+                        content,
+                        compression,
+                        effort));
             }
             return new PairAppender.Batch(first, records, distances);
         };

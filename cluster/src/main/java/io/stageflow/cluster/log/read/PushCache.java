@@ -103,7 +103,8 @@ final class PushCache {
     }
 
     private void countEntry(PushedRecord pushed, int sign) {
-        sizeBytes += (long) sign * (pushed.getRecord().size() + pushed.getSummary().size() + ENTRY_OVERHEAD_BYTES);
+        sizeBytes +=
+                (long) sign * (pushed.getRecord().size() + pushed.getSummary().size() + ENTRY_OVERHEAD_BYTES);
         summaryCount += isSummary(pushed) ? sign : 0;
     }
 }

@@ -1,28 +1,25 @@
 package io.stageflow.cluster.log.read;
 
-import java.util.function.Consumer;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import io.stageflow.cluster.membership.FormatVersions;
-import io.stageflow.cluster.io.Mechanism;
-import io.stageflow.core.graph.Body;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.PushedRecord;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
-import io.stageflow.core.scheduler.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -89,8 +86,8 @@ public final class RecordPush {
     }
 
     /**
-     * Returns the summaries of {@code references} for one partition and, for the others, up to {@code maxRecordBytes} of
-     * records that {@code nodeId} lacks.
+     * Returns the summaries of {@code references} for one partition and, for the others, up to {@code maxRecordBytes}
+     * of records that {@code nodeId} lacks.
      */
     public List<PushedRecord> takeAppendedRecords(List<ByteString> references, int nodeId, int maxRecordBytes) {
         collectSummaries();
@@ -132,7 +129,10 @@ public final class RecordPush {
         backlogAgeNanos = ageNanos;
         collectSummaries();
         appended.removeOlderEntries(WRITER_RETENTION_NANOS);
-        received.removeOlderEntries(RETENTION_NANOS);
+        // A scheduler reads the fill ratio as that of summaries which it can still use.
+        if (received.hasSummaries()) {
+            received.removeOlderEntries(RETENTION_NANOS);
+        }
     }
 
     /** Removes and returns received records of {@code references}, to pass them on to another node. */

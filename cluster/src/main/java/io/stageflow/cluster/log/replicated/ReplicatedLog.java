@@ -1,6 +1,5 @@
 package io.stageflow.cluster.log.replicated;
 
-import io.stageflow.cluster.log.read.SummarizedBody;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.io.Futures;
@@ -30,6 +29,7 @@ import io.stageflow.cluster.log.read.CopyFinder;
 import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.log.read.ReplicaSelector;
 import io.stageflow.cluster.log.read.StoredBody;
+import io.stageflow.cluster.log.read.SummarizedBody;
 import io.stageflow.cluster.log.reclaim.ReleaseReceiver;
 import io.stageflow.cluster.log.reclaim.ReleaseSender;
 import io.stageflow.cluster.log.repair.CopyLister;
