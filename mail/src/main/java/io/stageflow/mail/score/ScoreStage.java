@@ -1,5 +1,6 @@
 package io.stageflow.mail.score;
 
+import io.stageflow.core.graph.UnavailableException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.StatelessStage;
@@ -52,14 +53,21 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         if (summaryConsumer == null) {
             return scoreMessage(envelope, body, NO_SUMMARIZER);
         }
-        MessageSummarizer summarizer = SUMMARIZER.get();
-        summarizer.startMessage();
-        Delivery delivery = scoreMessage(envelope, body, summarizer);
-        byte[] summary = summarizer.finishMessage(delivery.getHeaderPrefix().toByteArray());
-        if (summary != null) {
-            summaryConsumer.accept(summary);
+        try {
+            MessageSummarizer summarizer = SUMMARIZER.get();
+            summarizer.startMessage();
+            Delivery delivery = scoreMessage(envelope, body, summarizer);
+            byte[] summary = summarizer.finishMessage(delivery.getHeaderPrefix().toByteArray());
+            if (summary != null) {
+                summaryConsumer.accept(summary);
+            }
+            return delivery;
+        } catch (UnavailableException failure) {
+            throw failure;
+        } catch (RuntimeException _) {
+            // A defect of the analyzer must not send mail to Junk. The index stage meets it again, and reports it.
+            return scoreMessage(envelope, body, NO_SUMMARIZER);
         }
-        return delivery;
     }
 
     private Delivery scoreMessage(Envelope envelope, Body body, MimeHandler summarizer) throws IOException {

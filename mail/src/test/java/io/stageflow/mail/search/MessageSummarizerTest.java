@@ -74,6 +74,8 @@ class MessageSummarizerTest {
     void scoringWithASummaryChangesNeitherTheVerdictNorTheIndex() throws IOException {
         RangeBuilder fromBodies = new RangeBuilder();
         RangeBuilder fromSummaries = new RangeBuilder();
+        fromBodies.startRange(0);
+        fromSummaries.startRange(0);
         for (int sequence = 1; sequence <= 1000; sequence++) {
             byte[] message = createMessage();
             Scored scored = scoreMessage(sequence, message);
