@@ -71,12 +71,32 @@ public final class AsciiSplitter {
         return boundCount;
     }
 
+    /**
+     * Converts the words of the block at 0 to lower case, and all other bytes to 0. Stores the start of each word in
+     * {@code starts}, and returns their number. Words include the symbols.
+     */
+    int isolateWords(int length, int[] starts) {
+        int groupCount = (length + 7) >>> 3;
+        clearSeparators(bytes, groupCount);
+        markNonZeros(bytes, groupCount, wordBits);
+        long previousBit = 0;
+        int wordCount = 0;
+        for (int offset = 0; offset < length; offset += Long.SIZE) {
+            long bits = joinBits(offset >>> 3);
+            long firstBits = bits & ~((bits << 1) | previousBit) & (-1L >>> Math.max(0, offset + Long.SIZE - length));
+            previousBit = bits >>> 63;
+            storePositions(firstBits, offset, starts, wordCount);
+            wordCount += Long.bitCount(firstBits);
+        }
+        return wordCount;
+    }
+
     /** Sets the high bit of exactly those ASCII {@code bytes} that are in {@code [first, last]}. */
     public static long markRange(long bytes, int first, int last) {
         return (bytes + (0x80 - first) * LOW_BITS) ^ (bytes + (0x7f - last) * LOW_BITS);
     }
 
-    // The compiler vectorizes these three loops, but not one loop that both marks and folds (journal/text-scanning.md).
+    // The compiler vectorizes these five loops, but not one loop that both marks and folds (journal/text-scanning.md).
     private static void markWithoutSymbols(byte[] block, int start, int groupCount, long[] bits) {
         for (int index = 0; index < groupCount; index++) {
             bits[index] = gatherHighBits(markAlphanumerics(ByteSearch.readWord(block, start + Long.BYTES * index)));
@@ -85,11 +105,22 @@ public final class AsciiSplitter {
 
     private static void markWithSymbols(byte[] block, int start, int groupCount, long[] bits) {
         for (int index = 0; index < groupCount; index++) {
-            long group = ByteSearch.readWord(block, start + Long.BYTES * index);
-            bits[index] = gatherHighBits(markAlphanumerics(group)
-                    | markRange(group, '$', '%')
-                    | markRange(group, '!', '!')
-                    | markRange(group, '\'', '\''));
+            bits[index] = gatherHighBits(markWordBytes(ByteSearch.readWord(block, start + Long.BYTES * index)));
+        }
+    }
+
+    private static void clearSeparators(byte[] block, int groupCount) {
+        for (int index = 0; index < groupCount; index++) {
+            long group = ByteSearch.readWord(block, Long.BYTES * index);
+            long marks = markWordBytes(group) & HIGH_BITS;
+            ByteSearch.writeWord(block, Long.BYTES * index, (group | (0x20 * LOW_BITS)) & (marks - (marks >>> 7)));
+        }
+    }
+
+    /** Each byte of a folded word has bit 5. */
+    private static void markNonZeros(byte[] block, int groupCount, long[] bits) {
+        for (int index = 0; index < groupCount; index++) {
+            bits[index] = gatherHighBits(ByteSearch.readWord(block, Long.BYTES * index) << 2);
         }
     }
 
@@ -98,6 +129,13 @@ public final class AsciiSplitter {
             int offset = start + Long.BYTES * index;
             ByteSearch.writeWord(block, offset, ByteSearch.readWord(block, offset) | (0x20 * LOW_BITS));
         }
+    }
+
+    private static long markWordBytes(long group) {
+        return markAlphanumerics(group)
+                | markRange(group, '$', '%')
+                | markRange(group, '!', '!')
+                | markRange(group, '\'', '\'');
     }
 
     private static long markAlphanumerics(long group) {

@@ -137,7 +137,6 @@ final class HtmlScanner implements MimeHandler {
         String url =
                 handler.usesOnlyText() ? "" : source.findAttribute(start, end, tag == HtmlTag.LINK ? "href" : "src");
         if (!url.isEmpty()) {
-            flushOutput();
             handler.onLink(url.indexOf('&') < 0 ? url : url.replace("&amp;", "&"));
         }
     }

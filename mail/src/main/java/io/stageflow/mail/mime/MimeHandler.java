@@ -23,7 +23,7 @@ public interface MimeHandler {
     /** Reports inline HTML markup between two letters or digits. Whether it separates them depends on style sheets. */
     default void onInlineBoundary() {}
 
-    /** Receives the target of a link or image in an HTML part. */
+    /** Receives the target of a link or image in an HTML part. It may precede the text before it. */
     default void onLink(String url) {}
 
     default void endPart() {}

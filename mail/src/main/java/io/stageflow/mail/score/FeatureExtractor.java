@@ -1,6 +1,6 @@
 package io.stageflow.mail.score;
 
-import io.stageflow.mail.mime.AsciiSplitter;
+import io.stageflow.mail.mime.RepeatFilter;
 import io.stageflow.mail.mime.HeaderField;
 import io.stageflow.mail.mime.MimeHandler;
 import io.stageflow.mail.mime.MimePart;
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * where and when a training corpus was collected, so their words are not features. Nor is the charset, which identifies
  * a language.
  */
-final class FeatureExtractor implements MimeHandler {
+final class FeatureExtractor implements MimeHandler, RepeatFilter.WordHandler {
     private static final int MAX_TEXT_LENGTH = 64 * 1024;
     private static final int TEXT_NAMESPACE = 0;
     private static final int LINK_NAMESPACE = 0x3c6ef372;
@@ -22,10 +22,6 @@ final class FeatureExtractor implements MimeHandler {
     private final WordHasher words = new WordHasher(features);
     private final Consumer<Rule> ruleMatches = this::addRule;
 
-    /** Joins the short chunks between links, because each call of the hasher has a fixed cost. */
-    private final char[] pendingText = new char[AsciiSplitter.BLOCK_LENGTH];
-
-    private int pendingLength;
     private int remainingTextLength;
     private boolean hasPlainText;
 
@@ -36,7 +32,6 @@ final class FeatureExtractor implements MimeHandler {
     FeatureSet startMessage() {
         words.endText(TEXT_NAMESPACE);
         features.clear();
-        pendingLength = 0;
         remainingTextLength = MAX_TEXT_LENGTH;
         hasPlainText = false;
         lastLinkPrefix = "";
@@ -73,19 +68,22 @@ final class FeatureExtractor implements MimeHandler {
     public void onText(char[] text, int offset, int length) {
         int usedLength = Math.min(length, remainingTextLength);
         remainingTextLength -= usedLength;
-        if (pendingLength + usedLength <= pendingText.length) {
-            System.arraycopy(text, offset, pendingText, pendingLength, usedLength);
-            pendingLength += usedLength;
+        words.addText(TEXT_NAMESPACE, text, offset, offset + usedLength);
+    }
+
+    @Override
+    public void onFilteredText(char[] text, int offset, int length, RepeatFilter.Words newWords) {
+        if (length <= remainingTextLength) {
+            remainingTextLength -= length;
+            words.addWords(TEXT_NAMESPACE, newWords);
         } else {
-            flushText();
-            words.addText(TEXT_NAMESPACE, text, offset, offset + usedLength);
+            onText(text, offset, length);
         }
     }
 
     @Override
     public void onLink(String url) {
         if (lastLinkPrefix.isEmpty() || !url.startsWith(lastLinkPrefix)) {
-            flushText();
             String authority = Rule.checkUrl(url, ruleMatches);
             words.addString(LINK_NAMESPACE, authority);
             int prefixLength = url.indexOf("://") + "://".length() + authority.length() + 1;
@@ -95,13 +93,7 @@ final class FeatureExtractor implements MimeHandler {
 
     @Override
     public void endPart() {
-        flushText();
         words.endText(TEXT_NAMESPACE);
-    }
-
-    private void flushText() {
-        words.addText(TEXT_NAMESPACE, pendingText, 0, pendingLength);
-        pendingLength = 0;
     }
 
     private void addRule(Rule rule) {

@@ -1,5 +1,7 @@
 package io.stageflow.mail.score;
 
+import org.jspecify.annotations.Nullable;
+import io.stageflow.mail.mime.RepeatFilter;
 import io.stageflow.core.graph.UnavailableException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.core.graph.Body;
@@ -27,7 +29,7 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
     private static final ThreadLocal<MessageSummarizer> SUMMARIZER =
             ThreadLocal.withInitial(() -> new MessageSummarizer(MAX_SUMMARY_WORD_COUNT));
 
-    private static final MimeHandler NO_SUMMARIZER = new MimeHandler() {};
+    private static final ThreadLocal<RepeatFilter> REPEAT_FILTER = ThreadLocal.withInitial(RepeatFilter::new);
 
     private final String hostname;
     private final Supplier<SpamModel> model;
@@ -51,7 +53,7 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         }
         Consumer<byte[]> summaryConsumer = body.getSummaryConsumer();
         if (summaryConsumer == null) {
-            return scoreMessage(envelope, body, NO_SUMMARIZER);
+            return scoreMessage(envelope, body, /* summarizer= */ null);
         }
         try {
             MessageSummarizer summarizer = SUMMARIZER.get();
@@ -66,11 +68,11 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
             throw failure;
         } catch (RuntimeException _) {
             // A defect of the analyzer must not send mail to Junk. The index stage meets it again, and reports it.
-            return scoreMessage(envelope, body, NO_SUMMARIZER);
+            return scoreMessage(envelope, body, /* summarizer= */ null);
         }
     }
 
-    private Delivery scoreMessage(Envelope envelope, Body body, MimeHandler summarizer) throws IOException {
+    private Delivery scoreMessage(Envelope envelope, Body body, @Nullable MessageSummarizer summarizer) throws IOException {
         HeaderExcerpt excerpt = new HeaderExcerpt();
         Verdicts verdicts = computeVerdicts(body, excerpt, summarizer);
         verdicts.applyFindings(envelope.getFindings());
@@ -88,13 +90,15 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         return Verdicts.createUnknown(hostname).createDelivery(envelope);
     }
 
-    private Verdicts computeVerdicts(Body body, HeaderExcerpt excerpt, MimeHandler summarizer) throws IOException {
+    private Verdicts computeVerdicts(Body body, HeaderExcerpt excerpt, @Nullable MessageSummarizer summarizer) throws IOException {
         FeatureExtractor extractor = FEATURE_EXTRACTOR.get();
         FeatureSet features = extractor.startMessage();
         SignatureScanner scanner = new SignatureScanner(signatures.get());
         Verdicts verdicts = new Verdicts(hostname);
+        RepeatFilter filter = REPEAT_FILTER.get();
+        filter.startMessage();
         verdicts.setAttachmentOffsets(MimeExtractor.extractMessage(
-                body, new ScoringHandler(extractor, scanner, verdicts, excerpt, summarizer)));
+                body, new ScoringHandler(extractor, scanner, verdicts, excerpt, filter, summarizer)));
         double score = model.get().computeScore(features);
         verdicts.setSpamVerdict(score >= SpamModel.SPAM_THRESHOLD, score);
         verdicts.setSignature(scanner.getMatch());
@@ -106,13 +110,17 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
             SignatureScanner scanner,
             Verdicts verdicts,
             HeaderExcerpt excerpt,
-            MimeHandler summarizer)
+            RepeatFilter filter,
+            @Nullable MessageSummarizer summarizer)
             implements MimeHandler {
+
         @Override
         public void onHeader(HeaderField field) {
             extractor.onHeader(field);
             excerpt.onHeader(field);
-            summarizer.onHeader(field);
+            if (summarizer != null) {
+                summarizer.onHeader(field);
+            }
             if (field.isTopLevel()) {
                 verdicts.recordSenderField(field.getName());
             }
@@ -127,17 +135,23 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         public void startPart(MimePart part) {
             extractor.startPart(part);
             scanner.startPart();
-            summarizer.startPart(part);
+            if (summarizer != null) {
+                summarizer.startPart(part);
+            }
         }
 
         @Override
         public void onAttachedMessage(String fileName) {
-            summarizer.onAttachedMessage(fileName);
+            if (summarizer != null) {
+                summarizer.onAttachedMessage(fileName);
+            }
         }
 
         @Override
         public void onInlineBoundary() {
-            summarizer.onInlineBoundary();
+            if (summarizer != null) {
+                summarizer.onInlineBoundary();
+            }
         }
 
         @Override
@@ -147,8 +161,7 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
 
         @Override
         public void onText(char[] text, int offset, int length) {
-            extractor.onText(text, offset, length);
-            summarizer.onText(text, offset, length);
+            filter.filterText(text, offset, length, summarizer == null ? extractor : new BothHandlers(extractor, summarizer));
         }
 
         @Override
@@ -159,7 +172,23 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         @Override
         public void endPart() {
             extractor.endPart();
-            summarizer.endPart();
+            if (summarizer != null) {
+                summarizer.endPart();
+            }
+        }
+    }
+
+    private record BothHandlers(FeatureExtractor extractor, MessageSummarizer summarizer) implements RepeatFilter.WordHandler {
+        @Override
+        public void onText(char[] text, int offset, int length) {
+            extractor.onText(text, offset, length);
+            summarizer.onText(text, offset, length);
+        }
+
+        @Override
+        public void onFilteredText(char[] text, int offset, int length, RepeatFilter.Words words) {
+            extractor.onFilteredText(text, offset, length, words);
+            summarizer.onFilteredText(text, offset, length, words);
         }
     }
 }

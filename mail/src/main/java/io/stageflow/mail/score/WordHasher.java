@@ -1,5 +1,6 @@
 package io.stageflow.mail.score;
 
+import io.stageflow.mail.mime.RepeatFilter;
 import io.stageflow.mail.mime.AsciiSplitter;
 import io.stageflow.mail.mime.ByteSearch;
 import java.util.stream.IntStream;
@@ -37,6 +38,14 @@ final class WordHasher {
         }
     }
 
+    /** Adds {@code words}, which must not interrupt a word of the chunked text. */
+    void addWords(int namespace, RepeatFilter.Words words) {
+        for (int index = 0; index < words.count(); index++) {
+            wordHashes[index] = hashWord(words.bytes(), words.bounds()[2 * index], words.bounds()[2 * index + 1]);
+        }
+        features.addWords(namespace, wordHashes, words.count());
+    }
+
     void endText(int namespace) {
         if (pendingHash != 0) {
             features.addFeature(pendingHash + namespace);
@@ -60,30 +69,32 @@ final class WordHasher {
             endText(namespace);
         }
         int wordCount = (boundCount + 1) / 2;
-        wordHashes[0] = wordCount == 0 ? 0 : extendHash(pendingHash, wordBounds[0], wordBounds[1]);
+        wordHashes[0] = wordCount == 0 ? 0 : extendHash(pendingHash, block, wordBounds[0], wordBounds[1]);
         for (int index = 1; index < wordCount; index++) {
-            int start = wordBounds[2 * index];
-            int end = wordBounds[2 * index + 1];
-            wordHashes[index] = end - start <= Long.BYTES ? hashBytes(start, end - start) : extendHash(0, start, end);
+            wordHashes[index] = hashWord(block, wordBounds[2 * index], wordBounds[2 * index + 1]);
         }
         features.addWords(namespace, wordHashes, boundCount / 2);
         pendingHash = boundCount % 2 == 0 ? 0 : wordHashes[wordCount - 1];
     }
 
-    private int extendHash(int prefixHash, int start, int end) {
+    private static int hashWord(byte[] text, int start, int end) {
+        return end - start <= Long.BYTES ? hashBytes(text, start, end - start) : extendHash(0, text, start, end);
+    }
+
+    private static int extendHash(int prefixHash, byte[] text, int start, int end) {
         int hash = prefixHash;
         int offset = start;
         while (offset < end) {
             int length = Math.min(Long.BYTES, end - offset);
-            hash = hash * BASE_POWERS[length] + hashBytes(offset, length);
+            hash = hash * BASE_POWERS[length] + hashBytes(text, offset, length);
             offset += length;
         }
         return hash;
     }
 
-    /** Hashes one to eight bytes of the block by combining adjacent bytes, then pairs, then halves. */
-    private int hashBytes(int offset, int length) {
-        long bytes = ByteSearch.readWord(block, offset) << (Long.SIZE - Byte.SIZE * length);
+    /** Hashes one to eight bytes by combining adjacent bytes, then pairs, then halves. */
+    private static int hashBytes(byte[] text, int offset, int length) {
+        long bytes = ByteSearch.readWord(text, offset) << (Long.SIZE - Byte.SIZE * length);
         long pairs = (bytes & 0x00ff00ff00ff00ffL) * BASE + ((bytes >>> 8) & 0x00ff00ff00ff00ffL);
         long halves = (pairs & 0x0000ffff0000ffffL) * (BASE * BASE) + ((pairs >>> 16) & 0x0000ffff0000ffffL);
         return (int) halves * (BASE * BASE * BASE * BASE) + (int) (halves >>> 32);

@@ -1,5 +1,8 @@
 package io.stageflow.mail.search;
 
+import io.stageflow.mail.mime.ByteSearch;
+import io.stageflow.mail.mime.AsciiSplitter;
+import io.stageflow.mail.mime.RepeatFilter;
 import io.stageflow.core.graph.Body;
 import io.stageflow.mail.mime.HeaderField;
 import io.stageflow.mail.mime.HeaderParser;
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * feeds it from its own parse, so that the index need not read and parse the body again. The package documentation has
  * the format. Not thread-safe.
  */
-public final class MessageSummarizer extends MessageTokenizer {
+public final class MessageSummarizer extends MessageTokenizer implements RepeatFilter.WordHandler {
     private static final Map<String, Integer> COLUMN_INDEXES = Stream.concat(
                     IndexSchema.SUBSTRING_FIELDS.stream(), IndexSchema.HEADER_COLUMNS.stream())
             .collect(Collectors.toMap(
@@ -32,13 +35,13 @@ public final class MessageSummarizer extends MessageTokenizer {
     private final byte[] plainFields = new byte[4 * BLOCK_LENGTH];
 
     private final int[] numberBounds = new int[MAX_WORD_BYTES + BLOCK_LENGTH];
-    private final int[] singleBounds = new int[2];
+    private final int[] wordBounds = new int[AsciiSplitter.BOUNDS_LENGTH];
     private int plainFieldsLength;
 
     /** A message with {@code maxWordCount} distinct words in its body or in its header gets no summary. */
     public MessageSummarizer(int maxWordCount) {
-        headerWords = new TermList(maxWordCount, /* cacheLength= */ 1024);
-        bodyWords = new TermList(maxWordCount, /* cacheLength= */ 4096);
+        headerWords = new TermList(maxWordCount);
+        bodyWords = new TermList(maxWordCount);
     }
 
     /** Precedes the events of a {@link MimeExtractor}. */
@@ -139,6 +142,41 @@ public final class MessageSummarizer extends MessageTokenizer {
         }
     }
 
+    /** Symbols separate the words of the index. */
+    @Override
+    public void onFilteredText(char[] text, int offset, int length, RepeatFilter.Words words) {
+        byte[] bytes = words.bytes();
+        int boundCount = 0;
+        for (int index = 0; index < words.count(); index++) {
+            int start = words.bounds()[2 * index];
+            int end = words.bounds()[2 * index + 1];
+            for (int symbol = findSymbol(bytes, start); symbol < end; symbol = findSymbol(bytes, start)) {
+                wordBounds[boundCount] = start;
+                wordBounds[boundCount + 1] = symbol;
+                boundCount += symbol > start ? 2 : 0;
+                start = symbol + 1;
+            }
+            wordBounds[boundCount] = start;
+            wordBounds[boundCount + 1] = end;
+            boundCount += end > start ? 2 : 0;
+        }
+        onWords(bytes, wordBounds, boundCount / 2);
+    }
+
+    /** Returns the first index from {@code start} on that has no letter or digit, which have bit 4 or 6. */
+    private static int findSymbol(byte[] folded, int start) {
+        if (folded[start] < '0') {
+            return start;
+        }
+        for (int index = start + 1; ; index += Long.BYTES) {
+            long bytes = ByteSearch.readWord(folded, index);
+            long marks = ~(bytes | (bytes >>> 2)) & 0x1010101010101010L;
+            if (marks != 0) {
+                return index + (Long.numberOfTrailingZeros(marks) >>> 3);
+            }
+        }
+    }
+
     @Override
     void onWords(byte[] text, int[] bounds, int wordCount) {
         if (isInBody) {
@@ -151,9 +189,9 @@ public final class MessageSummarizer extends MessageTokenizer {
 
     @Override
     void onWord(byte[] word, int offset, int length) {
-        singleBounds[0] = offset;
-        singleBounds[1] = offset + length;
-        onWords(word, singleBounds, 1);
+        wordBounds[0] = offset;
+        wordBounds[1] = offset + length;
+        onWords(word, wordBounds, 1);
     }
 
     @Override

@@ -14,6 +14,7 @@ import org.apache.lucene.util.BytesRef;
  */
 final class TermList {
     private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+    private static final int SHORT_CACHE_BITS = 10;
     private static final int LONG_CACHE_BITS = 9;
 
     /** The length and the count before each run of terms. */
@@ -30,7 +31,7 @@ final class TermList {
     private long[] shortTerms = new long[256];
 
     private int shortCount;
-    private final long[] shortCache;
+    private final long[] shortCache = new long[1 << SHORT_CACHE_BITS];
 
     /** The other terms, each after its length. */
     private byte[] longTerms = new byte[256];
@@ -49,10 +50,8 @@ final class TermList {
 
     private boolean isFull;
 
-    /** {@code cacheLength} is a power of two of at most 65,536. */
-    TermList(int maxTermCount, int cacheLength) {
+    TermList(int maxTermCount) {
         this.maxTermCount = maxTermCount;
-        this.shortCache = new long[cacheLength];
     }
 
     void clear() {
@@ -177,7 +176,7 @@ final class TermList {
             int longMask = unusedBits >> 31;
             // A long word becomes 0, whose slot has 0 unless a term has displaced it.
             long term = (ByteSearch.readWord(text, start) << unusedBits) & ~longMask;
-            int slot = (int) ((term * HASH_MULTIPLIER) >>> 48) & (cache.length - 1);
+            int slot = (int) ((term * HASH_MULTIPLIER) >>> (Long.SIZE - SHORT_CACHE_BITS)) & (cache.length - 1);
             long difference = (cache[slot] ^ term) & ~longMask;
             cache[slot] = term;
             terms[termCount] = term;
