@@ -2,6 +2,7 @@ package io.stageflow.cluster.io;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * The files of a node's data directory. Paths are relative, such as {@code log/00000001.segment}.
@@ -11,6 +12,14 @@ import java.util.List;
 public interface Disk {
     /** Opens a file, creating it and its directory if needed. A new file is durable after {@link #syncDirectory}. */
     DiskFile openFile(String path) throws IOException;
+
+    /**
+     * Creates a file to which one thread appends. A write while {@code bypassesCache} holds may skip the page cache,
+     * and leave up to 4,095 zeros after the content until the file is closed.
+     */
+    default DiskFile openAppendFile(String path, BooleanSupplier bypassesCache) throws IOException {
+        return openFile(path);
+    }
 
     /** Returns 0 for a missing file. */
     long getFileSizeBytes(String path) throws IOException;

@@ -1,5 +1,6 @@
 package io.stageflow.cluster.io;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import io.stageflow.core.metrics.Metrics;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** The production {@link Disk}: files below one directory, readable by their owner only. */
@@ -49,6 +51,23 @@ public final class FileDisk implements Disk {
                         file,
                         Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
                         createPermissions("rw-------")));
+    }
+
+    @Override
+    public DiskFile openAppendFile(String path, BooleanSupplier bypassesCache) throws IOException {
+        DiskFile cachedFile = openFile(path);
+        Path file = root.resolve(path);
+        try {
+            return Files.getFileStore(file).getBlockSize() > DirectAppendFile.BLOCK_BYTES
+                    ? cachedFile
+                    : new DirectAppendFile(
+                            cachedFile,
+                            new ChannelFile(
+                                    this, FileChannel.open(file, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)),
+                            bypassesCache);
+        } catch (IOException | UnsupportedOperationException _) {
+            return cachedFile; // Not every file system has O_DIRECT.
+        }
     }
 
     @Override

@@ -42,6 +42,11 @@ public enum Mechanism {
      */
     ADAPTIVE_COMPRESSION,
     /**
+     * Disabled: a saturated node writes bodies through the page cache too. That costs 2-5% of its CPU, but spares the
+     * disk the reads of new mail. See {@code journal/direct-writes.md}.
+     */
+    DIRECT_WRITES,
+    /**
      * Disabled: a saturated node handles every event at once. One-core nodes lose over a tenth of their peak, but
      * answer IMAP commands about 60 ms sooner while they are saturated. See {@code journal/cycles.md}.
      */

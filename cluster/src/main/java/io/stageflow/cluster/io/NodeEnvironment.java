@@ -1,5 +1,6 @@
 package io.stageflow.cluster.io;
 
+import io.stageflow.control.ControlSettings;
 import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
@@ -60,6 +61,13 @@ public interface NodeEnvironment {
     default boolean mustYieldCpu() {
         return getLoadMonitor().isStarved()
                 && getLoadMonitor().starvation.isLoopBehind(getEventLoop().getNanoTime());
+    }
+
+    /**
+     * Whether the work that cannot be deferred uses so much CPU that the node is about to refuse requests. Thread-safe.
+     */
+    default boolean isCpuSaturated() {
+        return getLoadMonitor().getLoad().cpuUtilization() > ControlSettings.MAX_CYCLE_UTILIZATION;
     }
 
     /** As {@link EventLoop#scheduleRepeatedly}, but a starved node runs {@code task} only every tenth time. */

@@ -41,9 +41,6 @@ public final class StreamWriter {
     /** Compressing a smaller batch costs less than passing it to a worker. */
     private static final int MIN_WORKER_BATCH_SIZE_BYTES = 32 << 10;
 
-    /** Above this CPU utilization without deferred work, the node is about to refuse requests. */
-    private static final double MAX_NORMAL_EFFORT_UTILIZATION = 0.75;
-
     private final LogContext context;
     private final PairAppender appender;
     private final RecordPush recordPush;
@@ -133,11 +130,10 @@ public final class StreamWriter {
         List<RecordContent> batchContents = List.copyOf(contents);
         List<Long> distances = List.copyOf(predecessorDistances);
         Compression compression = context.environment().getBodyCompression();
-        Compression.Effort effort =
-                context.environment().getLoadMonitor().getLoad().cpuUtilization() > MAX_NORMAL_EFFORT_UTILIZATION
-                                && context.environment().isEnabled(Mechanism.ADAPTIVE_COMPRESSION)
-                        ? Compression.Effort.LOW
-                        : Compression.Effort.NORMAL;
+        Compression.Effort effort = context.environment().isCpuSaturated()
+                        && context.environment().isEnabled(Mechanism.ADAPTIVE_COMPRESSION)
+                ? Compression.Effort.LOW
+                : Compression.Effort.NORMAL;
         Supplier<PairAppender.Batch> encoder = () -> {
             List<byte[]> records = new ArrayList<>(batchContents.size());
             for (RecordContent content : batchContents) {

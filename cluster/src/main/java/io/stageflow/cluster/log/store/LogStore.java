@@ -2,6 +2,7 @@ package io.stageflow.cluster.log.store;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.KeyValueStore;
+import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.proto.BatchHeader;
@@ -70,7 +71,9 @@ public final class LogStore {
     public LogStore(NodeEnvironment environment) {
         this.environment = environment;
         segments = new SegmentFiles(
-                environment.getDisk(), () -> environment.getEventLoop().execute(() -> damageListener.run()));
+                environment.getDisk(),
+                () -> environment.isCpuSaturated() && environment.isEnabled(Mechanism.DIRECT_WRITES),
+                () -> environment.getEventLoop().execute(() -> damageListener.run()));
         index = new LogIndex(
                 environment.getKeyValueStore(),
                 Math.min(MAX_RECENT_BATCH_BYTES, MemoryShare.MESSAGE_LOG.getBytes(environment) / 4));

@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ final class SegmentFiles {
     private static final int MAX_UNSYNCED_BYTES = 4 << 20;
 
     private final Disk disk;
+    private final BooleanSupplier bypassesCache;
 
     /** By segment id: the size at the start of the process, or after the last write or detected truncation. */
     private final NavigableMap<Long, Long> knownSizes = new ConcurrentSkipListMap<>();
@@ -78,7 +80,8 @@ final class SegmentFiles {
     private int activeOffset;
 
     /** {@code damageListener} runs on the thread that finds a segment damaged, or shorter than before. */
-    SegmentFiles(Disk disk, Runnable damageListener) {
+    SegmentFiles(Disk disk, BooleanSupplier bypassesCache, Runnable damageListener) {
+        this.bypassesCache = bypassesCache;
         this.damageListener = damageListener;
         this.disk = disk;
     }
@@ -145,7 +148,7 @@ final class SegmentFiles {
         buffer.clear();
         if (file == null) {
             activeOffset = 0;
-            file = openSegment(++activeSegmentId << 32);
+            file = disk.openAppendFile(formatPath(++activeSegmentId), bypassesCache);
             reserveBytes(PREFIX_SIZE_BYTES).putInt(MAGIC).putInt(FORMAT_VERSION).putInt(~FORMAT_VERSION);
         }
         try {
