@@ -94,7 +94,7 @@ final class RangeProcessor {
         this.bodyReader = bodyReader;
         String name = context.vertex().name();
         this.blockingExecutor = environment.createBlockingExecutor(name, context.getCreditCount());
-        this.maxWaitingBytes = memoryBytes / 5;
+        this.maxWaitingBytes = memoryBytes / 3;
         this.maxReadBatchBytes = (memoryBytes - maxWaitingBytes) / context.getCreditCount();
         environment
                 .getMetrics()

@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.log.read.RecordPush;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangeScheduler {
     static final int MIN_RANGE_LENGTH = 64;
+
+    /** The index stage of an earlier build fails on some longer ranges. */
+    private static final int EARLIER_MAX_RANGE_LENGTH = 512;
 
     /** A range ends with the output that takes its request beyond this size. */
     private static final int MAX_OUTPUTS_BYTES = 512 << 10;
@@ -114,7 +118,7 @@ final class RangeScheduler {
         this.health = context.membership().getPeerHealth();
         this.coverage = new PartitionCoverage(context, partitionId, memberIds);
         this.history = history;
-        this.rangeLength = context.vertex().stage().getMaxBatchLength();
+        this.rangeLength = getMaxRangeLength();
         this.deferral = new DeferralController(
                 context.environment().getRandom(),
                 context.getNanoTime(),
@@ -166,6 +170,13 @@ final class RangeScheduler {
         if (coverage.isReady()) {
             reassignLateRanges(nowNanos);
         }
+    }
+
+    private int getMaxRangeLength() {
+        boolean hasEarlierBuilds = context.membership().getMap().formatVersion() < FormatVersions.SUMMARIES;
+        return Math.min(
+                context.vertex().stage().getMaxBatchLength(),
+                hasEarlierBuilds ? EARLIER_MAX_RANGE_LENGTH : Integer.MAX_VALUE);
     }
 
     /** A slow member does not count, because it may still be slow when the backlog drains. */
@@ -479,9 +490,7 @@ final class RangeScheduler {
         int fittingLength = assignment.range.start() + response.getOutputCount() < assignment.range.end()
                 ? response.getOutputCount() * 7 / 8
                 : rangeLength + 1 + rangeLength / 64;
-        rangeLength = Math.min(
-                Math.max(fittingLength, MIN_RANGE_LENGTH),
-                context.vertex().stage().getMaxBatchLength());
+        rangeLength = Math.min(Math.max(fittingLength, MIN_RANGE_LENGTH), getMaxRangeLength());
         response.getOutcomesList()
                 .forEach(outcome -> coverage.getMember(outcome.getNodeId()).recordOutcome(outcome));
         failedSequences.removeRange(assignment.range.start(), assignment.range.start() + response.getOutputCount());

@@ -7,11 +7,11 @@ public enum MemoryShare {
     STAGE_QUEUES(6),
     STORE_CACHE(2),
     MESSAGE_LOG(12),
-    PUSHED_RECORDS(8),
+    PUSHED_RECORDS(10),
     RAFT_LOGS(10),
     TRANSPORT(10),
-    FORWARDED_DELIVERIES(2),
-    DEFERRED_STAGES(15),
+    FORWARDED_DELIVERIES(4),
+    DEFERRED_STAGES(11),
     APPLICATION(10);
 
     private final int percent;

@@ -20,8 +20,8 @@ public final class RepeatFilter {
         void onText(char[] text, int offset, int length);
 
         /**
-         * Receives ASCII text that follows a word and a separator, and ends with a separator. {@code words} has at least
-         * the first occurrence in the message of each of its words.
+         * Receives ASCII text that follows a word and a separator, and ends with a separator. {@code words} has at
+         * least the first occurrence in the message of each of its words.
          */
         void onFilteredText(char[] text, int offset, int length, Words words);
     }

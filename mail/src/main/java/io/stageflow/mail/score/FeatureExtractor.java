@@ -1,9 +1,9 @@
 package io.stageflow.mail.score;
 
-import io.stageflow.mail.mime.RepeatFilter;
 import io.stageflow.mail.mime.HeaderField;
 import io.stageflow.mail.mime.MimeHandler;
 import io.stageflow.mail.mime.MimePart;
+import io.stageflow.mail.mime.RepeatFilter;
 import java.util.function.Consumer;
 
 /**

@@ -1,22 +1,22 @@
 package io.stageflow.mail.score;
 
-import org.jspecify.annotations.Nullable;
-import io.stageflow.mail.mime.RepeatFilter;
-import io.stageflow.core.graph.UnavailableException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.mime.HeaderExcerpt;
 import io.stageflow.mail.mime.HeaderField;
 import io.stageflow.mail.mime.MimeExtractor;
 import io.stageflow.mail.mime.MimeHandler;
 import io.stageflow.mail.mime.MimePart;
+import io.stageflow.mail.mime.RepeatFilter;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.search.MessageSummarizer;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Scores a message with the classifier and the signatures. Spam and viruses go to Junk; nothing is dropped. */
 public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
@@ -72,7 +72,8 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         }
     }
 
-    private Delivery scoreMessage(Envelope envelope, Body body, @Nullable MessageSummarizer summarizer) throws IOException {
+    private Delivery scoreMessage(Envelope envelope, Body body, @Nullable MessageSummarizer summarizer)
+            throws IOException {
         HeaderExcerpt excerpt = new HeaderExcerpt();
         Verdicts verdicts = computeVerdicts(body, excerpt, summarizer);
         verdicts.applyFindings(envelope.getFindings());
@@ -90,7 +91,8 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         return Verdicts.createUnknown(hostname).createDelivery(envelope);
     }
 
-    private Verdicts computeVerdicts(Body body, HeaderExcerpt excerpt, @Nullable MessageSummarizer summarizer) throws IOException {
+    private Verdicts computeVerdicts(Body body, HeaderExcerpt excerpt, @Nullable MessageSummarizer summarizer)
+            throws IOException {
         FeatureExtractor extractor = FEATURE_EXTRACTOR.get();
         FeatureSet features = extractor.startMessage();
         SignatureScanner scanner = new SignatureScanner(signatures.get());
@@ -161,7 +163,8 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
 
         @Override
         public void onText(char[] text, int offset, int length) {
-            filter.filterText(text, offset, length, summarizer == null ? extractor : new BothHandlers(extractor, summarizer));
+            filter.filterText(
+                    text, offset, length, summarizer == null ? extractor : new BothHandlers(extractor, summarizer));
         }
 
         @Override
@@ -178,7 +181,8 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         }
     }
 
-    private record BothHandlers(FeatureExtractor extractor, MessageSummarizer summarizer) implements RepeatFilter.WordHandler {
+    private record BothHandlers(FeatureExtractor extractor, MessageSummarizer summarizer)
+            implements RepeatFilter.WordHandler {
         @Override
         public void onText(char[] text, int offset, int length) {
             extractor.onText(text, offset, length);

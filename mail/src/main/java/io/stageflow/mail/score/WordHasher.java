@@ -1,8 +1,8 @@
 package io.stageflow.mail.score;
 
-import io.stageflow.mail.mime.RepeatFilter;
 import io.stageflow.mail.mime.AsciiSplitter;
 import io.stageflow.mail.mime.ByteSearch;
+import io.stageflow.mail.mime.RepeatFilter;
 import java.util.stream.IntStream;
 
 /** Splits text into case-folded words and adds the hash of each to a feature set. An ideograph is a word. */

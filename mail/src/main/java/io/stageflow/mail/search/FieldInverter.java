@@ -199,13 +199,18 @@ final class FieldInverter {
     private void writeTerm(int termId, TermEntry entry, PostingsWriter writer) throws IOException {
         int start = postingEnds[termId];
         int end = postingEnds[termId + 1];
-        if (start < end) {
+        // No gap takes more bytes than its value.
+        for (int entryEnd; start < end; start = entryEnd) {
+            entryEnd = end;
+            while (sortedDocuments[entryEnd - 1] - sortedDocuments[start] > PostingsWriter.MAX_GAPS_BYTES) {
+                entryEnd--;
+            }
             entry.startEntry(
                     termBytes,
                     termOffsets[termId],
                     termOffsets[termId + 1] - termOffsets[termId],
                     sortedDocuments[start]);
-            entry.addDocuments(sortedDocuments, start + 1, end);
+            entry.addDocuments(sortedDocuments, start + 1, entryEnd);
             writer.writeEntry(entry);
         }
     }

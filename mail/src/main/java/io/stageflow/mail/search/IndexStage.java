@@ -31,7 +31,6 @@ public final class IndexStage implements BatchedDeferredStage {
     /** A larger batch repeats fewer terms, but its hash tables no longer fit the processor's caches. */
     private static final int MAX_BATCH_BYTES = 4 << 20;
 
-    private static final int MAX_BATCH_LENGTH = 512;
     private static final int MIN_BATCH_BYTES = 256 * 1024;
 
     private final Path directory;
@@ -86,7 +85,8 @@ public final class IndexStage implements BatchedDeferredStage {
 
             @Override
             public double getFillRatio() {
-                return (double) builder.getSizeBytes() / batchBytes;
+                // The memory for reading bodies is free as far as summaries replace them.
+                return (double) builder.getSizeBytes() / batchBytes / (1 + builder.getSummarizedShare());
             }
 
             @Override
@@ -123,7 +123,7 @@ public final class IndexStage implements BatchedDeferredStage {
 
     @Override
     public int getMaxBatchLength() {
-        return MAX_BATCH_LENGTH;
+        return DeferredBatch.MAX_OUTPUT_COUNT;
     }
 
     @Override

@@ -1,12 +1,12 @@
 package io.stageflow.mail.search;
 
-import io.stageflow.mail.mime.ByteSearch;
-import io.stageflow.mail.mime.AsciiSplitter;
-import io.stageflow.mail.mime.RepeatFilter;
 import io.stageflow.core.graph.Body;
+import io.stageflow.mail.mime.AsciiSplitter;
+import io.stageflow.mail.mime.ByteSearch;
 import io.stageflow.mail.mime.HeaderField;
 import io.stageflow.mail.mime.HeaderParser;
 import io.stageflow.mail.mime.MimeExtractor;
+import io.stageflow.mail.mime.RepeatFilter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -69,17 +69,26 @@ final class RangeBuilder {
     /** The body or the summary from which the current message was added. */
     private @Nullable Object currentSource;
 
+    private int readCount;
+    private int summarizedCount;
     private boolean isCurrentAnalyzed;
     private byte[] summaryBytes = {};
     private BytesRef partitionTerm = new BytesRef();
 
     void startRange(int partitionId) {
         partitionTerm = IndexSchema.createPartitionTerm(partitionId);
+        readCount = 0;
+        summarizedCount = 0;
+    }
+
+    double getSummarizedShare() {
+        return (double) summarizedCount / Math.max(1, summarizedCount + readCount);
     }
 
     /** Adds a message; sequences must ascend. After an exception, the next call must be {@link #addUnanalyzed}. */
     void addMessage(KeyedOutput output, Body body) throws IOException {
         if (!addRecipient(output, body)) {
+            readCount++;
             IndexOutput stored = IndexOutputs.decodeOutput(output);
             byte[] summary = summarizer.summarizeMessage(
                     stored.getHeaderPrefix().toByteArray(), body, stored.getAttachmentOffsetsList());
@@ -90,6 +99,7 @@ final class RangeBuilder {
     /** Like {@link #addMessage}, for a {@code summary} that {@linkplain MessageSummarizer#isUsable is usable}. */
     void addSummary(KeyedOutput output, ByteBuffer summary) {
         if (!addRecipient(output, summary)) {
+            summarizedCount++;
             int length = summary.remaining();
             summaryBytes = ArrayUtil.growNoCopy(summaryBytes, length);
             summary.get(summary.position(), summaryBytes, 0, length);

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.cluster.log.read.SummarizedBody;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import java.io.IOException;
@@ -108,6 +110,26 @@ class MessageSummarizerTest {
     void onlyDistinctWordsCountTowardTheLimit() throws IOException {
         assertThat(scoreMessage(1, listWords(3000, 30)).summaries()).hasSize(1);
         assertThat(scoreMessage(1, listWords(9000, 1)).summaries()).isEmpty();
+    }
+
+    @Test
+    void theLongestRangeWithSharedContentListsEveryDocument() throws IOException {
+        RangeBuilder builder = new RangeBuilder();
+        builder.startRange(0);
+        for (int sequence = 1; sequence < DeferredBatch.MAX_OUTPUT_COUNT; sequence += 2) {
+            Scored scored = scoreMessage(sequence, ("Subject: " + sequence + "\r\n\r\nword").getBytes(UTF_8));
+            KeyedOutput first = scored.output();
+            builder.addSummary(first, scored.summaries().getFirst());
+            builder.addSummary(
+                    new KeyedOutput(sequence + 1, "user2", first.value(), first.body()),
+                    scored.summaries().getFirst());
+        }
+        try (RangeReader range =
+                new RangeReader(builder.finishRange().getFirst().value(), new SequenceSet())) {
+            assertThat(MailboxSegment.listDocuments(range, IndexSchema.createPartitionTerm(0)))
+                    .containsExactly(IntStream.range(0, DeferredBatch.MAX_OUTPUT_COUNT * 3 / 2)
+                            .toArray());
+        }
     }
 
     private static byte[] listWords(int distinctCount, int repeatCount) {

@@ -60,7 +60,7 @@ public final class RecordPush {
         this.environment = environment;
         this.membership = membership;
         long budgetBytes = MemoryShare.PUSHED_RECORDS.getBytes(environment);
-        long appendedBytes = budgetBytes / 4;
+        long appendedBytes = budgetBytes / 5;
         appended = new PushCache(environment.getEventLoop(), appendedBytes, /* retentionNanos= */ 0);
         received = new PushCache(environment.getEventLoop(), budgetBytes - appendedBytes, RETENTION_NANOS);
         environment.getMetrics().registerCounter("log_pushed_reads", "Record reads that a pushed record replaced", () ->
