@@ -64,6 +64,11 @@ public record RegistryStage<I>(KeyedStage<I> mailboxStage) implements KeyedStage
 
     /** The query for a register is its encoded index. */
     @Override
+    public boolean needsCommand(KeyedView state, byte[] query) {
+        return !state.getKey().startsWith(KEY_PREFIX) && mailboxStage.needsCommand(state, query);
+    }
+
+    @Override
     public byte[] runQuery(KeyedView state, byte[] query) {
         if (state.getKey().startsWith(KEY_PREFIX) && Arrays.equals(query, encodeIndex(LOSS_GENERATION_INDEX))) {
             return ByteBuffer.allocate(Long.BYTES)

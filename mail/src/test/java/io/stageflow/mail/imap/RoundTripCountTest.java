@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.mailbox.InterceptingClient;
-import io.stageflow.testsupport.ExpectedFailure;
+import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -101,9 +101,39 @@ class RoundTripCountTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "IL1", message = "sequential requests of SELECT")
     void selectTakesOneRoundTrip() throws IOException {
         assertThat(client.runCommand("SELECT INBOX")).contains("* 1 RECENT");
         assertThat(requestNames).as("sequential requests of SELECT").hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT Junk",
+                "EXAMINE Junk",
+                "STATUS Junk (UIDVALIDITY)",
+                "SELECT Work",
+                "STATUS Work (UIDVALIDITY)"
+            })
+    void firstUseOfAFolderTakesOneRoundTrip(String command) throws IOException {
+        client.runCommand("CREATE Work");
+        client.runCommand("UNSELECT");
+        requestNames.clear();
+        assertThat(client.runCommand(command)).containsPattern("UIDVALIDITY [0-9]{10}");
+        assertThat(requestNames).hasSize(1);
+    }
+
+    @Test
+    void selectClaimsWithASecondRequestBeforeStageVersion4() throws IOException {
+        fixture.runtime.getKeyedClient().setStageVersion(3);
+        assertThat(client.runCommand("SELECT INBOX")).contains("* 1 RECENT");
+        assertThat(requestNames).containsExactly("OPENING", CLAIM);
+    }
+
+    @Test
+    void selectWorksWithALeaderThatLacksItsQuery() throws IOException {
+        fixture.requests.interceptQuery(StateQuery::hasOpening, InterceptingClient::answerUnsupported);
+        assertThat(client.runCommand("SELECT INBOX")).contains("* 3 EXISTS\n* 1 RECENT");
+        assertThat(requestNames).containsExactly("OPENING", "SELECTION", CLAIM);
     }
 }
