@@ -52,7 +52,7 @@ final class BatchOutbox {
         int startIndex = 0;
         int sizeBytes = 0;
         for (int index = 0; index < batches.size(); index++) {
-            int batchSizeBytes = batches.get(index).batch().getSerializedSize();
+            int batchSizeBytes = batches.get(index).getSizeBytes();
             if (index > startIndex && sizeBytes + batchSizeBytes > MAX_REQUEST_SIZE_BYTES) {
                 sender.accept(destinationId, batches.subList(startIndex, index));
                 startIndex = index;

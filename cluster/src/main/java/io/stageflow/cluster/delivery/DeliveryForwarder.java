@@ -189,14 +189,12 @@ public final class DeliveryForwarder {
         }
     }
 
-    /** Pushed records are not part of an operation, so they must not count toward its size limit. */
     private void mergeBatch(PendingBatch batch) {
+        List<PushedRecord> records = batch.pushes().takeRecords();
         if (groups.isLocalLeader(batch.getPartitionId())) {
-            recordPush.addReceivedRecords(batch.batch().getPushedRecordsList());
+            recordPush.addReceivedRecords(records);
         }
-        partitionOutbox.addBatch(
-                batch.getPartitionId(),
-                new PendingBatch(batch.batch().toBuilder().clearPushedRecords().build(), batch.onOutcome()));
+        partitionOutbox.addBatch(batch.getPartitionId(), batch);
     }
 
     private void sendToRelay(int relayId, List<PendingBatch> batches) {

@@ -348,7 +348,6 @@ public final class DeliveryRouter {
                 .setBatch(batch.build().toByteString())
                 .setIsUrgent(isUrgent)
                 .setDeliveryCount(queue.countKeys(entryCount))
-                .addAllPushedRecords(forwarder.listPushedRecords(queue.partitionId, bodyReferences))
                 .build();
         Consumer<BatchOutcome> onOutcome = outcome -> {
             if (queue.isReplaced) {
@@ -367,7 +366,8 @@ public final class DeliveryRouter {
                             () -> scheduleFlush(queue));
             }
         };
-        forwarder.submitBatch(new PendingBatch(routedBatch, onOutcome), queue.failureCount);
+        PushedRecords pushes = new PushedRecords(forwarder.listPushedRecords(queue.partitionId, bodyReferences));
+        forwarder.submitBatch(new PendingBatch(routedBatch, pushes, onOutcome), queue.failureCount);
     }
 
     /** Names the partitions of {@code keys} that are behind, or else all of them, with their nodes. */

@@ -47,7 +47,7 @@ final class HopChannel {
     private static final long PROGRESS_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final long MAX_REPORT_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
 
-    /** One partition may hold this fraction of the received bytes. */
+    /** The batches of one partition, without their pushed records, may hold this fraction of the received bytes. */
     private static final int PARTITION_BUDGET_DIVISOR = 4;
 
     private final NodeEnvironment environment;
@@ -132,7 +132,7 @@ final class HopChannel {
                 0);
         SentRequest request = new SentRequest(nodeId, batches, timeoutNanos);
         HopRequest.Builder message = HopRequest.newBuilder().setRequestId(request.requestId);
-        batches.forEach(batch -> message.addBatches(batch.batch()));
+        batches.forEach(batch -> message.addBatches(batch.takeMessage()));
         long lingerNanos = isUrgent(message) ? 0 : maxLingerNanos;
         long dueNanos = eventLoop.getNanoTime() + lingerNanos + PROGRESS_INTERVAL_NANOS;
         incompleteRequests.put(request.requestId, request);
@@ -168,13 +168,19 @@ final class HopChannel {
             request.setOutcome(index, BatchOutcome.BATCH_FAILED);
             return;
         }
+        int partitionId = receivedBatch.getPartitionId();
+        RoutedBatch batch = receivedBatch.toBuilder().clearPushedRecords().build();
         // Pushed records are optional, so they must not displace deliveries.
-        RoutedBatch batch = usedBytes + receivedBatch.getSerializedSize() > maxBytes / 2
-                ? receivedBatch.toBuilder().clearPushedRecords().build()
-                : receivedBatch;
-        addHeldBytes(batch.getPartitionId(), batch.getSerializedSize());
-        receiver.accept(new PendingBatch(batch, outcome -> {
-            addHeldBytes(batch.getPartitionId(), -batch.getSerializedSize());
+        PushedRecords pushes = new PushedRecords(
+                heldBytes + receivedBatch.getSerializedSize() > maxBytes * 3 / 4
+                        ? List.of()
+                        : receivedBatch.getPushedRecordsList(),
+                sizeBytes -> heldBytes -= sizeBytes);
+        heldBytes += pushes.getSizeBytes();
+        addHeldBytes(partitionId, batch.getSerializedSize());
+        receiver.accept(new PendingBatch(batch, pushes, outcome -> {
+            var _ = pushes.takeRecords();
+            addHeldBytes(partitionId, -batch.getSerializedSize());
             request.progress
                     .setLeaderIds(index, groups.getLeaderHint(batch.getPartitionId()))
                     .setLeaderTerms(index, groups.getLeaderTerm(batch.getPartitionId()));

@@ -2,10 +2,26 @@ package io.stageflow.cluster.delivery;
 
 import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.RoutedBatch;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A batch on its way to a partition. {@code onOutcome} is called exactly once, never with {@code BATCH_PENDING}. */
-record PendingBatch(RoutedBatch batch, Consumer<BatchOutcome> onOutcome) {
+record PendingBatch(RoutedBatch batch, PushedRecords pushes, Consumer<BatchOutcome> onOutcome) {
+    PendingBatch(RoutedBatch batch, Consumer<BatchOutcome> onOutcome) {
+        this(batch, new PushedRecords(List.of()), onOutcome);
+    }
+
+    /** Returns the batch for a request, which takes the pushed records along. */
+    RoutedBatch takeMessage() {
+        return pushes.getSizeBytes() == 0
+                ? batch
+                : batch.toBuilder().addAllPushedRecords(pushes.takeRecords()).build();
+    }
+
+    int getSizeBytes() {
+        return batch.getSerializedSize() + pushes.getSizeBytes();
+    }
+
     int getPartitionId() {
         return batch.getPartitionId();
     }
@@ -17,7 +33,7 @@ record PendingBatch(RoutedBatch batch, Consumer<BatchOutcome> onOutcome) {
 
     /** Returns a copy that runs {@code listener} before it reports a failure. */
     PendingBatch withFailureListener(Runnable listener) {
-        return new PendingBatch(batch, outcome -> {
+        return new PendingBatch(batch, pushes, outcome -> {
             if (outcome == BatchOutcome.BATCH_FAILED) {
                 listener.run();
             }
