@@ -98,6 +98,7 @@ public final class DeliveryRouter {
     private final Membership membership;
     private final DeliveryForwarder forwarder;
     private final DeliveryCredits credits;
+    private final RoundTimer rounds;
     private final Map<Integer, PartitionQueue> queues = new HashMap<>();
     private final Set<PartitionQueue> nonEmptyQueues = new LinkedHashSet<>();
     private final Set<PartitionQueue> lingeringQueues = new LinkedHashSet<>();
@@ -113,7 +114,6 @@ public final class DeliveryRouter {
     private List<Integer> stalledPartitionIds = List.of();
 
     private Partitioning partitioning;
-    private boolean isRoundScheduled;
 
     public DeliveryRouter(NodeEnvironment environment, Membership membership, DeliveryForwarder forwarder) {
         this.environment = environment;
@@ -121,6 +121,8 @@ public final class DeliveryRouter {
         this.membership = membership;
         this.forwarder = forwarder;
         credits = forwarder.getCredits();
+        rounds = new RoundTimer(
+                environment, forwarder.writerLinger, () -> flushQueues(lingeringQueues, false), this::flushLateQueues);
         partitioning = membership.getMap().partitioning();
         membership.addMapListener(map -> replaceSplitQueues(map.partitioning()));
         Metrics metrics = environment.getMetrics();
@@ -177,7 +179,7 @@ public final class DeliveryRouter {
         }
         route.onApplied = onApplied;
         route.unappliedCount = route.entries.size();
-        long dueNanos = computeDueNanos();
+        long dueNanos = rounds.addDeliveries(route.entries.size());
         for (PartitionQueue.Entry entry : route.entries.values()) {
             entry.record
                     .setSequence(route.messageId.sequence())
@@ -265,11 +267,6 @@ public final class DeliveryRouter {
         unresponsivePartitionIds = unresponsiveIds;
     }
 
-    /** A delivery lingers for up to a round here, and normally for less than half of one at the later hops. */
-    private long computeDueNanos() {
-        return eventLoop.getNanoTime() + forwarder.writerLinger.getMaxDelayNanos() * 3 / 2;
-    }
-
     private void replaceSplitQueues(Partitioning newPartitioning) {
         List<PartitionQueue> splitQueues = queues.values().stream()
                 .filter(queue -> partitioning.getRangeCount(queue.partitionId)
@@ -310,14 +307,8 @@ public final class DeliveryRouter {
                 eventLoop.schedule(0, () -> flushQueues(urgentQueues, true));
             }
             urgentQueues.add(queue);
-        } else if (lingeringQueues.add(queue) && !isRoundScheduled) {
-            isRoundScheduled = true;
-            eventLoop.schedule(
-                    forwarder.writerLinger.getDelayNanos(eventLoop.getNanoTime(), eventLoop.getEpochMillis()), () -> {
-                        isRoundScheduled = false;
-                        forwarder.writerLinger.recordFlush(eventLoop.getNanoTime());
-                        flushQueues(lingeringQueues, false);
-                    });
+        } else if (lingeringQueues.add(queue)) {
+            rounds.requestRound();
         }
     }
 
@@ -334,6 +325,15 @@ public final class DeliveryRouter {
         List<PartitionQueue> flushedQueues = List.copyOf(dueQueues);
         dueQueues.clear();
         flushedQueues.forEach(queue -> sendBatch(queue, isUrgent));
+    }
+
+    private void flushLateQueues() {
+        long nowNanos = eventLoop.getNanoTime();
+        Set<PartitionQueue> lateQueues = lingeringQueues.stream()
+                .filter(queue -> queue.failureCount > 0 || queue.getOldestAgeNanos(nowNanos) > 0)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        lingeringQueues.removeAll(lateQueues);
+        flushQueues(lateQueues, false);
     }
 
     private void sendBatch(PartitionQueue queue, boolean isUrgent) {
