@@ -51,20 +51,35 @@ final class PostponedWrites {
         roundSize = emptyMailboxes.size() / ROUND_COUNT;
         double[] secondsByRound = new double[ROUND_COUNT];
         for (int round = 0; round < ROUND_COUNT; round++) {
-            List<Integer> sample = mailboxes.subList(round * roundSize, (round + 1) * roundSize);
-            secondsByRound[round] = measureCommand(run, sample)
-                    - measureCommand(run, emptyMailboxes.subList(round * roundSize, (round + 1) * roundSize));
+            secondsByRound[round] = measureDifference(
+                    run,
+                    mailboxes.subList(round * roundSize, (round + 1) * roundSize),
+                    emptyMailboxes.subList(round * roundSize, (round + 1) * roundSize));
         }
         // The median leaves out the rounds that met a compaction or cold code.
         Arrays.sort(secondsByRound);
-        double secondsPerMailbox =
-                Math.max(0, secondsByRound[ROUND_COUNT / 2]) / run.group.reduceNumbers(roundSize, Double::sum);
+        double mailboxesPerRound = run.group.reduceNumbers(roundSize, Double::sum);
+        // The range shows whether the median is more than noise.
+        run.addFigure("postponed_write_min_micros_per_mailbox", 1e6 * secondsByRound[0] / mailboxesPerRound);
+        run.addFigure(
+                "postponed_write_max_micros_per_mailbox", 1e6 * secondsByRound[ROUND_COUNT - 1] / mailboxesPerRound);
+        double secondsPerMailbox = Math.max(0, secondsByRound[ROUND_COUNT / 2]) / mailboxesPerRound;
         double secondsPerMessage = secondsPerMailbox
                 * run.group.reduceNumbers(mailboxes.size(), Double::sum)
                 * interval
                 / run.group.reduceNumbers((double) run.countAcceptedMessages(), Double::sum);
         run.addFigure("postponed_write_micros_per_message", 1e6 * secondsPerMessage);
         return secondsPerMessage;
+    }
+
+    /** The order A B B A cancels a trend, such as that of the compactions and merges which follow the load. */
+    private static double measureDifference(BenchRun run, List<Integer> mailboxes, List<Integer> emptyMailboxes)
+            throws IOException, InterruptedException {
+        int size = mailboxes.size();
+        return measureCommand(run, mailboxes.subList(0, size / 2))
+                - measureCommand(run, emptyMailboxes.subList(0, size / 2))
+                - measureCommand(run, emptyMailboxes.subList(size / 2, size))
+                + measureCommand(run, mailboxes.subList(size / 2, size));
     }
 
     /** Returns the nodes' CPU time, without their JIT compilers, for one change in each of {@code mailboxes}. */
