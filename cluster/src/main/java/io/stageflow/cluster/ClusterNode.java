@@ -37,6 +37,7 @@ import io.stageflow.cluster.topology.MapStateMachine;
 import io.stageflow.cluster.topology.PartitionActivator;
 import io.stageflow.cluster.topology.StopCheck;
 import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.DeferredClient;
 import io.stageflow.core.graph.Graph;
@@ -393,6 +394,11 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     @Override
     public DeferredClient getDeferredClient(String stageName) {
         return deferredRunner.getClient(stageName);
+    }
+
+    @Override
+    public <S, O> CompletableFuture<O> callStage(String stageName, S input, BodyReference body) {
+        return executor.callStage(graph.getStatelessVertex(stageName).name(), input, body);
     }
 
     @Override

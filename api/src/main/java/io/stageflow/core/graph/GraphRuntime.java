@@ -27,9 +27,7 @@ public interface GraphRuntime<I> {
      * fallback. The output follows no edge. The call waits while the stage is unavailable, until the caller completes
      * or cancels the future. Admission does not count it, so the caller bounds its concurrent calls.
      */
-    default <S, O> CompletableFuture<O> callStage(String stageName, S input, BodyReference body) {
-        throw new UnsupportedOperationException("this runtime runs no stage on a stored body");
-    }
+    <S, O> CompletableFuture<O> callStage(String stageName, S input, BodyReference body);
 
     /**
      * Calls {@code listener} with the input and output of the stateless stage {@code stageName}, for the requests that

@@ -147,12 +147,13 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
     public <S, O> CompletableFuture<O> callStage(String stageName, S input, BodyReference body) {
         return getBodyReader()
                 .openBody(body, Priority.ACCEPTED)
-                .thenApply(opened -> runNamedStage(stageName, input, opened));
+                .thenCompose(opened -> runNamedStage(stageName, input, opened));
     }
 
     @SuppressWarnings("unchecked") // The caller names the stage and therefore its types.
-    synchronized <S, O> O runNamedStage(String stageName, S input, Body body) {
-        return runStage((Graph.StatelessVertex<S, O>) graph.getStatelessVertex(stageName), input, body);
+    synchronized <S, O> CompletableFuture<O> runNamedStage(String stageName, S input, Body body) {
+        return CompletableFuture.completedFuture(
+                runStage((Graph.StatelessVertex<S, O>) graph.getStatelessVertex(stageName), input, body));
     }
 
     @Override

@@ -190,7 +190,7 @@ public final class InMemorySource<I> implements Source<I> {
         @Override
         public <S, O> CompletableFuture<O> screenRequest(String stageName, S input) {
             byte[] bytes = Objects.requireNonNull(body, "the upload has ended").toByteArray();
-            return CompletableFuture.completedFuture(runtime.runNamedStage(stageName, input, Body.wrap(bytes)));
+            return runtime.runNamedStage(stageName, input, Body.wrap(bytes));
         }
 
         @Override

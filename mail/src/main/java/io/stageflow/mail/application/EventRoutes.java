@@ -6,6 +6,7 @@ import io.stageflow.mail.events.MailEventQuery;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.Json;
+import io.stageflow.server.node.RequestLookup;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -15,7 +16,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** {@code GET /events}, which searches the {@link MailEventLog} of every node. */
+/** {@code GET /events}, which searches the {@link MailEventLog} of every node, and {@code GET /events/acceptance}. */
 public final class EventRoutes {
     /** The newest matching events, oldest first, and the reasons for which others may be missing. */
     public record Listing(
@@ -32,6 +33,20 @@ public final class EventRoutes {
         writer.scheduleWithFixedDelay(log::flushEvents, 1, 1, TimeUnit.SECONDS);
         log.scheduleRotation(writer, erasurePeriod);
         operations.addOperation("events", query -> log.findEvents(Json.MAPPER.readValue(query, MailEventQuery.class)));
+        operations.addOperation("find-acceptance", log::findAcceptance);
+        server.addRoute("GET", "/events/acceptance", exchange -> {
+            String queueId = AdminServer.getParameter(exchange, "queue_id", RequestLookup::parseRequestId);
+            MailEventLog.Result result = operations
+                    .runOnNode(
+                            RequestLookup.getWriterNodeId(queueId),
+                            "find-acceptance",
+                            queueId,
+                            MailEventLog.Result.class,
+                            NODE_TIMEOUT)
+                    .join()
+                    .value();
+            return AdminServer.Response.createJson(200, result == null ? List.of() : result.events());
+        });
         server.addRoute(
                 "GET",
                 "/events",

@@ -13,8 +13,8 @@ import io.stageflow.mail.lifecycle.MailboxInventory;
 import io.stageflow.mail.lifecycle.RestoreTarget;
 import io.stageflow.mail.lifecycle.RetentionRule;
 import io.stageflow.mail.lifecycle.RetentionSweeper;
-import io.stageflow.mail.mailbox.StoredMessages;
 import io.stageflow.mail.mailbox.stage.MailboxStage;
+import io.stageflow.mail.mime.FallbackVerdict;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.rescan.FallbackList;
@@ -106,9 +106,8 @@ public final class MailApplication implements Application<Envelope> {
     public Graph<Envelope> createGraph() {
         IndexStage indexStage = new IndexStage(
                 getIndexDirectory(), nodeSettings.memoryBudgetBytes() / 10, nodeSettings.erasurePeriod());
-        indexStage.setObserver((headerPrefix, body) -> StoredMessages.isFallbackVerdict(headerPrefix)
-                ? FallbackList.addMessageAsync(fallbackList, body)
-                : null);
+        indexStage.setObserver((headerPrefix, body) ->
+                FallbackVerdict.isFallback(headerPrefix) ? FallbackList.addMessageAsync(fallbackList, body) : null);
         return MailGraph.createGraph(
                 scanStage,
                 envelope -> scanStage != null && scanStage.needsScan(envelope),

@@ -26,6 +26,9 @@ public record MailEvent(
         }
     }
 
+    /** Precedes the queue id in the result of an accepted message. */
+    public static final String QUEUED_PREFIX = "Queued as ";
+
     private static final int MAX_FIELD_LENGTH = 320;
 
     /** Appends one line of tab-separated fields. Control characters in a field become question marks. */

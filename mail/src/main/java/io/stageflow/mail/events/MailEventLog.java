@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -114,6 +115,19 @@ public final class MailEventLog {
     }
 
     public Result findEvents(MailEventQuery query) {
+        return findEvents(query, List.of(MailEvent.Kind.values()), query::matchesEvent);
+    }
+
+    /** Returns the event of the message that this node accepted as {@code queueId}, unless it has been deleted. */
+    public Result findAcceptance(String queueId) {
+        String result = MailEvent.QUEUED_PREFIX + queueId;
+        return findEvents(
+                new MailEventQuery("", "", "", 0, Long.MAX_VALUE),
+                List.of(MailEvent.Kind.ACCEPTED),
+                event -> event.result().equals(result) || event.result().startsWith(result + ";"));
+    }
+
+    private Result findEvents(MailEventQuery query, List<MailEvent.Kind> kinds, Predicate<MailEvent> filter) {
         PriorityQueue<MailEvent> matches = new PriorityQueue<>(Comparator.comparingLong(MailEvent::epochMillis));
         long omittedCount = 0;
         int unreadableFileCount = 0;
@@ -122,7 +136,7 @@ public final class MailEventLog {
             flushEvents();
             // The files that this query reads are then never appended to.
             currentFiles.clear();
-            for (MailEvent.Kind kind : MailEvent.Kind.values()) {
+            for (MailEvent.Kind kind : kinds) {
                 listFiles(kind).stream()
                         .filter(file -> file.lastModified() >= query.sinceEpochMillis())
                         .forEach(file -> kindsByFile.put(file, kind));
@@ -136,7 +150,7 @@ public final class MailEventLog {
                     MailEvent event = MailEvent.parseLine(entry.getValue(), line);
                     if (event.client().isEmpty()) {
                         omittedCount += query.coversTime(event.epochMillis()) ? Long.parseLong(event.result()) : 0;
-                    } else if (query.matchesEvent(event)
+                    } else if (filter.test(event)
                             && matches.add(event)
                             && matches.size() > MailEventQuery.MAX_RESULT_COUNT) {
                         matches.remove();

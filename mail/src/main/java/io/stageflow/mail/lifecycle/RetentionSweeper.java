@@ -9,6 +9,7 @@ import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.StoredMessages;
 import io.stageflow.mail.mailbox.client.MailboxClient;
+import io.stageflow.mail.mime.FallbackVerdict;
 import io.stageflow.mail.proto.ArrivalMarks;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.RuleStartTimes;
@@ -209,7 +210,7 @@ public record RetentionSweeper(
         FolderUids.splitBatches(uids)
                 .flatMap(batch -> client.readMessages(Folders.JUNK.getFolderId(), batch).getMessagesList().stream())
                 .forEach(message -> {
-                    if (StoredMessages.isFallbackVerdict(message.getHeaderPrefix())) {
+                    if (FallbackVerdict.isFallback(message.getHeaderPrefix())) {
                         fallbacks.addMessage(StoredMessages.getBodyReference(message));
                     } else {
                         scoredUids.add(message.getUid());

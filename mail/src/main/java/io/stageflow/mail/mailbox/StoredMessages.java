@@ -1,6 +1,5 @@
 package io.stageflow.mail.mailbox;
 
-import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.StoredMessage;
@@ -9,16 +8,7 @@ import java.time.Duration;
 
 /** Derives values from the record of a message. */
 public final class StoredMessages {
-    /** The first header line of a message that was delivered without a verdict. */
-    public static final String FALLBACK_STATUS_LINE = "X-Spam-Status: Unknown, scoring failed\r\n";
-
-    private static final ByteString FALLBACK_PREFIX = ByteString.copyFromUtf8(FALLBACK_STATUS_LINE);
-
     private StoredMessages() {}
-
-    public static boolean isFallbackVerdict(ByteString headerPrefix) {
-        return headerPrefix.startsWith(FALLBACK_PREFIX);
-    }
 
     public static BodyReference getBodyReference(StoredMessage message) {
         return new BodyReference(message.getBodyReference().toByteArray());

@@ -5,8 +5,8 @@ import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.mail.mailbox.StoredMessages;
 import io.stageflow.mail.mailbox.client.MailboxClient;
+import io.stageflow.mail.mime.FallbackVerdict;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FallbackEntry;
@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -128,9 +129,10 @@ public record Rescanner(
                 current -> delayEntry(current, STAGE_TIMEOUT.multipliedBy(2))
                         .setIsRunning(true)
                         .build());
-        Envelope scanned = hasScanStage ? callStage(MailGraph.SCAN_STAGE, envelope, body) : envelope;
-        Delivery delivery = callStage(MailGraph.SCORE_STAGE, scanned, body);
-        if (!StoredMessages.isFallbackVerdict(delivery.getHeaderPrefix())) {
+        Envelope scanned =
+                hasScanStage ? awaitOutput(runtime.callStage(MailGraph.SCAN_STAGE, envelope, body)) : envelope;
+        Delivery delivery = awaitOutput(runtime.callStage(MailGraph.SCORE_STAGE, scanned, body));
+        if (!FallbackVerdict.isFallback(delivery.getHeaderPrefix())) {
             copies.forEach(copy -> replaceVerdict(copy, delivery));
             removeEntry(entry);
             return;
@@ -147,10 +149,8 @@ public record Rescanner(
         });
     }
 
-    private <O> O callStage(String stageName, Envelope envelope, BodyReference body) {
-        return runtime.<Envelope, O>callStage(stageName, envelope, body)
-                .orTimeout(STAGE_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-                .join();
+    private static <O> O awaitOutput(CompletableFuture<O> output) {
+        return output.orTimeout(STAGE_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
     }
 
     /** Reads Junk from its end, where a recent fallback is. */
@@ -162,7 +162,7 @@ public record Rescanner(
         return FolderUids.splitBatches(FolderUids.collectExistingUids(snapshot)).toList().reversed().stream()
                 .flatMap(batch -> client.readMessages(folderId, batch).getMessagesList().stream())
                 .filter(message -> message.getBodyReference().equals(entry.getBodyReference())
-                        && StoredMessages.isFallbackVerdict(message.getHeaderPrefix()))
+                        && FallbackVerdict.isFallback(message.getHeaderPrefix()))
                 .findFirst()
                 .map(message -> new JunkCopy(client, message.getUid()));
     }

@@ -1,7 +1,7 @@
 package io.stageflow.mail.score;
 
 import com.google.protobuf.ByteString;
-import io.stageflow.mail.mailbox.StoredMessages;
+import io.stageflow.mail.mime.FallbackVerdict;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.ScannerFindings;
@@ -141,7 +141,7 @@ public final class Verdicts {
         boolean isJunk = isSpam || isUnsafe || signature != null;
         StringBuilder header = new StringBuilder(64);
         if (Double.isNaN(score)) {
-            header.append(StoredMessages.FALLBACK_STATUS_LINE);
+            header.append(FallbackVerdict.STATUS_LINE);
         } else {
             header.append("X-Spam-Status: ")
                     .append(formatStatus(isJunk, score))

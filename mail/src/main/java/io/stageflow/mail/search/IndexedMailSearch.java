@@ -1,5 +1,6 @@
 package io.stageflow.mail.search;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.DeferredClient;
@@ -7,6 +8,7 @@ import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mime.FallbackVerdict;
 import io.stageflow.mail.net.TimeSlice;
 import io.stageflow.mail.proto.IndexAnswer;
 import io.stageflow.mail.proto.IndexQuery;
@@ -103,7 +105,12 @@ public final class IndexedMailSearch implements MailSearch {
                 while (batch.size() < EarlyIndexer.MAX_MESSAGE_COUNT && messages.hasNext()) {
                     batch.add(messages.next());
                 }
-                if (partition == null || batch.size() < EarlyIndexer.MIN_MESSAGE_COUNT) {
+                // The index stage must see each fallback, because its observer lists them.
+                if (partition == null
+                        || batch.size() < EarlyIndexer.MIN_MESSAGE_COUNT
+                        || batch.stream()
+                                .anyMatch(message ->
+                                        FallbackVerdict.isFallback(ByteString.copyFrom(message.headerPrefix())))) {
                     scanMessages(batch.iterator());
                 } else {
                     getIndexer(partition).indexMessages(batch);

@@ -215,7 +215,7 @@ final class MailTransaction {
                             client.address(),
                             mail.reversePath(),
                             recipients,
-                            id != null ? "Queued as " + id + scanDescription : failureText);
+                            id != null ? MailEvent.QUEUED_PREFIX + id + scanDescription : failureText);
         });
         return queueId;
     }

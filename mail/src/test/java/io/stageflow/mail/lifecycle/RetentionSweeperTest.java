@@ -10,9 +10,9 @@ import io.stageflow.core.graph.Graph;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.InterceptingClient;
-import io.stageflow.mail.mailbox.StoredMessages;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.mailbox.stage.MailboxStage;
+import io.stageflow.mail.mime.FallbackVerdict;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
@@ -61,7 +61,7 @@ class RetentionSweeperTest {
 
     @Test
     void keepsAFallbackInJunkButNotInAnotherFolder() {
-        for (String headerPrefix : List.of("X-Spam-Status: Yes, score=9.0\r\n", StoredMessages.FALLBACK_STATUS_LINE)) {
+        for (String headerPrefix : List.of("X-Spam-Status: Yes, score=9.0\r\n", FallbackVerdict.STATUS_LINE)) {
             Delivery.Builder delivery = Delivery.newBuilder().setHeaderPrefix(ByteString.copyFromUtf8(headerPrefix));
             runtime.submitRequest(List.of(MAILBOX), delivery.build(), new byte[1]);
             runtime.submitRequest(List.of(MAILBOX), delivery.setIsJunk(true).build(), new byte[1]);

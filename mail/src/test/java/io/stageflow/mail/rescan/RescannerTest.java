@@ -14,6 +14,7 @@ import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.StoredMessages;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.mailbox.stage.MailboxStage;
+import io.stageflow.mail.mime.FallbackVerdict;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FallbackEntry;
 import io.stageflow.mail.proto.FlagSet;
@@ -63,7 +64,7 @@ class RescannerTest {
     void deliverFallback(@TempDir Path directory) throws IOException {
         IndexStage indexStage = new IndexStage(directory, 16 << 20);
         indexStage.setObserver((headerPrefix, reference) -> {
-            if (StoredMessages.isFallbackVerdict(headerPrefix)) {
+            if (FallbackVerdict.isFallback(headerPrefix)) {
                 list.addMessage(reference);
             }
             return null;

@@ -60,6 +60,10 @@ public final class RequestLookup {
         return MessageId.parseText(text).toString();
     }
 
+    public static int getWriterNodeId(String requestId) {
+        return MessageId.parseText(requestId).streamId().nodeId();
+    }
+
     public static String getRequestId(BodyReference body) {
         return MessageId.fromReference(body).toString();
     }
@@ -91,7 +95,7 @@ public final class RequestLookup {
             return Optional.empty();
         }
         return Optional.of(new FoundRequest(
-                MessageId.parseText(requestId).streamId().nodeId(),
+                getWriterNodeId(requestId),
                 content.keys(),
                 decodeInput(content),
                 holderNodeIds,

@@ -2,8 +2,10 @@ package io.stageflow.server.cli;
 
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.mail.application.MessageTrace;
+import io.stageflow.mail.events.MailEvent;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -64,10 +66,27 @@ final class TraceCommand implements Callable<Integer> {
         if (traces.length == 0) {
             throw new UserError(
                     selection.queueId != null
-                            ? "no such message: it was never accepted, or all its recipients have expunged it"
+                            ? "no such message: " + explainAbsence(selection.queueId)
                             : "no such message in that mailbox; `stageflow queue` lists undelivered messages");
         }
         return 0;
+    }
+
+    /** The message log keeps a message until it is delivered to all its recipients, and they have expunged it. */
+    private String explainAbsence(MessageId queueId) throws IOException, InterruptedException {
+        MailEvent[] events =
+                admin.sendRequest("GET", "/events/acceptance", Map.of("queue_id", queueId), MailEvent[].class);
+        if (events.length == 0) {
+            return "it was never accepted, or all its recipients have expunged it";
+        }
+        return "it was accepted at %s from [%s], <%s> to %s, and is no longer stored, as after their expunges (%s)"
+                .formatted(
+                        Instant.ofEpochMilli(events[0].epochMillis()),
+                        events[0].client(),
+                        events[0].sender(),
+                        events[0].recipients(),
+                        events[0].result())
+                .replaceAll("\\p{C}", "?");
     }
 
     private static void printTrace(MessageTrace trace) {

@@ -54,7 +54,8 @@ class MailboxToolsTest {
                 .assertResult(1, "no such message");
 
         cluster.runImap("user1", "DELETE Kept");
-        cluster.waitUntil("trace " + queueId, result -> result.output().contains("no such message"));
+        cluster.waitUntil(
+                "trace " + queueId, result -> result.output().contains("no such message: it was accepted at"));
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.MailboxVersions;
 import io.stageflow.mail.mailbox.StoredMessages;
+import io.stageflow.mail.mime.FallbackVerdict;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
@@ -29,7 +30,7 @@ final class VerdictReplacement {
         for (StoredMessage message : messages) {
             boolean isAsDelivered = message.getChangeNumber() == 0
                     && MailboxLayout.DELIVERY.hasKey(junk.messageTable.findEntryKey(message.getUid()));
-            if (!StoredMessages.isFallbackVerdict(message.getHeaderPrefix())
+            if (!FallbackVerdict.isFallback(message.getHeaderPrefix())
                     || copies.hasOtherCopy(message)
                     || !(verdict.getIsJunk() || isAsDelivered)) {
                 continue;
