@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  */
 final class CommandReader {
     private static final Pattern LITERAL = Pattern.compile("\\{([0-9]{1,18})(\\+?)}$");
+    private static final Pattern MOD_SEQUENCE = Pattern.compile("[0-9]{1,19}");
     private static final int MAX_KEYWORD_LENGTH = 100;
 
     private final ImapConnection connection;
@@ -114,6 +115,15 @@ final class CommandReader {
 
     long readNumber() {
         return parseNumber(readToken(".>"));
+    }
+
+    /** Reads a number of up to 63 bits. */
+    long readModSequence() {
+        String text = readToken("");
+        if (!MOD_SEQUENCE.matcher(text).matches() || Long.parseUnsignedLong(text) < 0) {
+            throw ImapException.createBad("Expected a mod-sequence below 2^63");
+        }
+        return Long.parseLong(text);
     }
 
     static long parseNumber(String text) {

@@ -19,11 +19,13 @@ import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ final class FetchCommand {
     private static final int RECORD_BATCH_SIZE = 1024;
     /** A field is copied this often on its way to the socket, including the original. */
     private static final int FIELD_COPY_COUNT = 4;
+
+    /** A flag listing reads at least five entries, so fewer messages take their flags from their records. */
+    private static final int MIN_LISTING_SIZE = 8;
 
     private static final int MAX_ITEM_COUNT = 64;
     private static final List<String> FULL_ITEMS = List.of("FLAGS", "INTERNALDATE", "RFC822.SIZE", "ENVELOPE", "BODY");
@@ -79,30 +84,31 @@ final class FetchCommand {
             itemNames.add("UID");
         }
         int itemCount = reader.readList(() -> readItem(reader)).size();
+        Optional<FetchModifiers> modifiers = FetchModifiers.readModifiers(reader, folder, usesUids);
         reader.expectEnd();
         if (itemCount == 0 || itemCount > MAX_ITEM_COUNT) {
             throw ImapException.createBad("FETCH takes 1 to " + MAX_ITEM_COUNT + " items");
         }
+        if (modifiers.isPresent() || itemNames.contains("MODSEQ")) {
+            folder.modSequences.requireModSequences();
+            itemNames.add("MODSEQ");
+        }
         selectContent();
-        long writtenCount = 0;
-        int batchSize = selectBatchSize();
-        var batches = folder.view.iterateUidBatches(numbers, batchSize);
-        // UID FETCH includes every message that was delivered before it (I8). Its first read shows whether the view
-        // does.
-        if (usesUids) {
-            OptionalInt firstCount = batches.hasNext() && folder.unreportedExpunges.isEmpty()
-                    ? fetchBatchIfCurrent(batches.next())
-                    : OptionalInt.empty();
-            writtenCount = firstCount.orElse(0);
-            if (firstCount.isEmpty()) {
+        OptionalLong currentCount = OptionalLong.empty();
+        if (modifiers.isPresent()) {
+            numbers = modifiers.get().selectNumbers(setText, usesUids);
+        } else if (usesUids) {
+            // UID FETCH includes every message that was delivered before it (I8). Its first read shows whether the view
+            // does.
+            if (!numbers.isEmpty() && folder.unreportedExpunges.isEmpty()) {
+                currentCount = writeIfCurrent(numbers);
+            }
+            if (currentCount.isEmpty()) {
                 folder.synchronize(true);
                 numbers = folder.view.resolveNumbers(setText, true);
-                batches = folder.view.iterateUidBatches(numbers, batchSize);
             }
         }
-        while (batches.hasNext()) {
-            writtenCount += writeBatch(readBatch(batches.next()));
-        }
+        long writtenCount = currentCount.isPresent() ? currentCount.getAsLong() : writeAll(numbers);
         if (unreadableCount > 0) {
             throw ImapException.createNo(
                     "[UNAVAILABLE] A disk cannot read the content of " + unreadableCount + " of these messages");
@@ -112,6 +118,41 @@ final class FetchCommand {
                     "[CORRUPTION] The content of " + lostCount + " of these messages is permanently lost");
         }
         return writtenCount < SequenceSets.countSequences(numbers) ? "EXPUNGEISSUED" : "";
+    }
+
+    /** Returns the number of messages that still existed. */
+    private long writeAll(SequenceSet numbers) throws IOException {
+        return usesFlagListings(numbers)
+                ? new FlagFetch(connection, folder, itemNames).writeMessages(numbers)
+                : writeBatches(folder.view.iterateUidBatches(numbers, selectBatchSize()));
+    }
+
+    /** Returns nothing, and writes no message, if the folder has changed since its last synchronization. */
+    private OptionalLong writeIfCurrent(SequenceSet numbers) throws IOException {
+        if (usesFlagListings(numbers)) {
+            return new FlagFetch(connection, folder, itemNames).writeMessagesIfCurrent(numbers);
+        }
+        Iterator<List<Long>> batches = folder.view.iterateUidBatches(numbers, selectBatchSize());
+        OptionalInt firstCount = fetchBatchIfCurrent(batches.next());
+        return firstCount.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(firstCount.getAsInt() + writeBatches(batches));
+    }
+
+    private long writeBatches(Iterator<List<Long>> batches) throws IOException {
+        long writtenCount = 0;
+        while (batches.hasNext()) {
+            writtenCount += writeBatch(readBatch(batches.next()));
+        }
+        return writtenCount;
+    }
+
+    /** A partition without mod-sequences may have a leader of release b4d3e84c, which lacks that query. */
+    private boolean usesFlagListings(SequenceSet numbers) {
+        return sections.isEmpty()
+                && FlagFetch.ITEM_NAMES.containsAll(itemNames)
+                && folder.state.getHighestModSequence() != 0
+                && SequenceSets.countSequences(numbers) >= MIN_LISTING_SIZE;
     }
 
     private int selectBatchSize() {
@@ -144,7 +185,7 @@ final class FetchCommand {
             case "FAST" -> itemNames.addAll(FULL_ITEMS.subList(0, 3));
             case "ALL" -> itemNames.addAll(FULL_ITEMS.subList(0, 4));
             case "FULL" -> itemNames.addAll(FULL_ITEMS);
-            case "UID", "FLAGS", "INTERNALDATE", "RFC822.SIZE", "ENVELOPE", "BODY", "BODYSTRUCTURE" ->
+            case "UID", "FLAGS", "MODSEQ", "INTERNALDATE", "RFC822.SIZE", "ENVELOPE", "BODY", "BODYSTRUCTURE" ->
                 itemNames.add(name);
             default -> throw ImapException.createBad("The FETCH item is unknown");
         }
@@ -174,7 +215,7 @@ final class FetchCommand {
 
     /** Returns the number of messages that still existed. A message gets the Seen flag only after it was sent. */
     private int writeBatch(MailboxReply reply) throws IOException {
-        if (setsSeen && !reply.getMessagesList().stream().allMatch(SystemFlag.SEEN::isSetOn)) {
+        if (announcesSeenEarly() && !reply.getMessagesList().stream().allMatch(SystemFlag.SEEN::isSetOn)) {
             itemNames.add("FLAGS");
         }
         int writtenCount;
@@ -189,16 +230,24 @@ final class FetchCommand {
         return writtenCount;
     }
 
+    /** With CONDSTORE, a further response has the Seen flag, because its MODSEQ is known only after the change. */
+    private boolean announcesSeenEarly() {
+        return setsSeen && !folder.modSequences.reportsModSequences();
+    }
+
     private void storeSeenFlags(FolderState state) throws IOException {
         if (sentUnseenMessages.isEmpty()) {
             return;
         }
         connection.flushOutput();
         try {
-            folder.changeFlags(folder.createCommand(sentUnseenMessages.stream()
+            MailboxReply reply = folder.changeFlags(folder.createCommand(sentUnseenMessages.stream()
                             .map(StoredMessage::getUid)
                             .toList())
                     .setAddFlags(FlagSet.newBuilder().setFlagMask(SystemFlag.SEEN.mask)));
+            if (!announcesSeenEarly()) {
+                folder.writeFlags(reply, /* includesUid= */ true);
+            }
         } catch (CompletionException failure) {
             // The responses have announced the flag. If it was stored after all, a later command reports that.
             folder.writeFlags(
@@ -295,7 +344,7 @@ final class FetchCommand {
     private void writeResponse(FolderState state, MessageContent content, Response response) throws IOException {
         StoredMessage message = content.message;
         boolean becomesSeen = setsSeen && !SystemFlag.SEEN.isSetOn(message);
-        if (becomesSeen) {
+        if (becomesSeen && announcesSeenEarly()) {
             message = message.toBuilder()
                     .setFlagMask(message.getFlagMask() | SystemFlag.SEEN.mask)
                     .build();
@@ -331,6 +380,7 @@ final class FetchCommand {
         switch (name) {
             case "UID" -> connection.writeText(Long.toString(folder.getClientUid(message.getUid())));
             case "FLAGS" -> connection.writeText(folder.formatFlags(state, message));
+            case "MODSEQ" -> connection.writeText(folder.modSequences.formatModSequence(message.getModSequence()));
             case "INTERNALDATE" -> connection.writeText(ImapSyntax.formatInternalDate(message));
             case "RFC822.SIZE" -> connection.writeText(Long.toString(message.getSizeBytes()));
             default -> StructureFormatter.writeItem(name, Objects.requireNonNull(response.message()), connection);

@@ -20,7 +20,11 @@ import java.util.function.LongSupplier;
 
 /** The commands on the folders of an account. */
 record FolderCommands(
-        ImapConnection connection, MailboxClient client, UserDirectory.Account account, ImapSettings settings) {
+        ImapConnection connection,
+        MailboxClient client,
+        UserDirectory.Account account,
+        ImapSettings settings,
+        ModSequenceReporter modSequences) {
     String runCommand(String command, CommandReader reader) throws IOException {
         switch (command) {
             case "CREATE" -> createFolder(readLastName(reader));
@@ -112,6 +116,9 @@ record FolderCommands(
     }
 
     private void writeStatus(String name, List<String> items) throws IOException {
+        if (items.contains("HIGHESTMODSEQ")) {
+            modSequences.enableCondstore();
+        }
         MailboxReply reply = OpenedFolder.openFolder(
                         client,
                         FolderOpening.newBuilder()
@@ -133,6 +140,7 @@ record FolderCommands(
                                     case "UIDNEXT" -> state.getLastUid() + 1 - state.getUidBase();
                                     case "UIDVALIDITY" -> reply.getUidValidity();
                                     case "UNSEEN" -> state.getMessageCount() - state.getSeenCount();
+                                    case "HIGHESTMODSEQ" -> state.getHighestModSequence();
                                     case "APPENDLIMIT" -> settings.maxMessageSizeBytes();
                                     case "SIZE" -> state.getSizeBytes();
                                     default -> throw ImapException.createBad("The STATUS item is unknown");

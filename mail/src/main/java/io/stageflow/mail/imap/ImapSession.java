@@ -8,9 +8,7 @@ import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.client.MailboxClient;
-import io.stageflow.mail.mailbox.client.OpenedFolder;
 import io.stageflow.mail.net.TimeSlice;
-import io.stageflow.mail.proto.FolderOpening;
 import io.stageflow.mail.proto.MailboxReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,7 +29,7 @@ final class ImapSession implements Runnable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ImapSession.class);
     private static final String CAPABILITIES =
-            "IMAP4rev1 LITERAL+ SASL-IR ID IDLE NAMESPACE CHILDREN SPECIAL-USE UIDPLUS MOVE UNSELECT UNAUTHENTICATE QUOTA STATUS=SIZE";
+            "IMAP4rev1 LITERAL+ SASL-IR ID IDLE NAMESPACE CHILDREN SPECIAL-USE UIDPLUS MOVE UNSELECT UNAUTHENTICATE QUOTA STATUS=SIZE ENABLE";
 
     static final String OVERLOAD_TEXT = "[UNAVAILABLE] The server is overloaded; try again later";
 
@@ -50,6 +48,7 @@ final class ImapSession implements Runnable {
     private final ImapContext context;
     private final ImapConnection connection;
     private final ViewLease viewLease;
+    private ModSequenceReporter modSequences;
     private @Nullable ActiveLogin login;
     private @Nullable SelectedFolder selected;
     private String selectedName = "";
@@ -60,6 +59,7 @@ final class ImapSession implements Runnable {
         this.context = context;
         this.connection = connection;
         this.viewLease = new ViewLease(connection.resources);
+        this.modSequences = new ModSequenceReporter(connection);
     }
 
     @Override
@@ -150,18 +150,23 @@ final class ImapSession implements Runnable {
             } else if (name.equals("APPEND")) {
                 String text = AppendCommand.appendMessage(context, connection, requireAccount(), reader);
                 synchronizeAfterCommand(true);
+                modSequences.writePendingReport();
                 connection.writeLine(tag + " OK " + text);
             } else {
-                connection.writeLine(tag + " OK " + formatCompletion(name, dispatchCommand(name, reader)));
+                String responseCode = dispatchCommand(name, reader);
+                connection.writeLine(tag + " OK " + formatCompletion(name, modSequences.completeCommand(responseCode)));
             }
         } catch (ImapException rejection) {
             synchronizeAfterCommand(false);
+            modSequences.writePendingReport();
             connection.writeLine(tag + " " + rejection.getMessage());
         } catch (MailboxException rejection) {
             synchronizeAfterCommand(false);
+            modSequences.writePendingReport();
             connection.writeLine(tag + " NO " + describeStatus(rejection.getStatus()));
         } catch (CompletionException | UnavailableException | UncheckedIOException failure) {
             rethrowIfDefect(failure);
+            modSequences.writePendingReport();
             connection.writeLine(
                     tag + " NO [UNAVAILABLE] A server that this command needs did not answer; try again later");
         }
@@ -172,11 +177,11 @@ final class ImapSession implements Runnable {
     }
 
     /** Returns false if the command is refused. The commands before a login were admitted with their session. */
-    private boolean admitCommand(String name) {
+    private boolean admitCommand(String name) throws IOException {
         ReaderAdmission admission = connection.resources.admission;
         if (login != null && !name.equals("LOGOUT") && !connection.awaitAdmission(admission.commands)) {
             if (name.equals("SELECT") || name.equals("EXAMINE")) {
-                selected = null; // RFC 3501 6.3.1.
+                closeBeforeSelection(); // RFC 3501 6.3.1.
             }
             return false;
         }
@@ -219,27 +224,16 @@ final class ImapSession implements Runnable {
                 requireAccount();
                 closeLogin();
                 selected = null;
+                modSequences = new ModSequenceReporter(connection);
                 connection.assignOwner(null);
                 connection.setDeadline(LOGIN_TIMEOUT);
             }
+            case "ENABLE" -> {
+                requireAccount();
+                modSequences.enableExtensions(reader, offersModSequences());
+            }
             case "SELECT", "EXAMINE" -> {
-                MailboxClient client = createClient();
-                String folderName = reader.readFolderName();
-                reader.expectEnd();
-                selected = null;
-                boolean isReadOnly = name.equals("EXAMINE");
-                FolderOpening opening = FolderOpening.newBuilder()
-                        .setName(folderName)
-                        .setClaimsRecent(!isReadOnly)
-                        .setIncludesSelection(true)
-                        .build();
-                selected = new SelectedFolder(connection, client, OpenedFolder.openFolder(client, opening), isReadOnly);
-                if (!viewLease.tryReserveMemory(selected)) {
-                    selected = null;
-                    throw ImapException.createNo(NO_VIEW_MEMORY_TEXT);
-                }
-                selectedName = folderName;
-                return selected.isReadOnly ? "READ-ONLY" : "READ-WRITE";
+                return selectFolder(name.equals("EXAMINE"), reader);
             }
             case "CLOSE", "UNSELECT" -> {
                 SelectedFolder folder = requireSelected();
@@ -249,6 +243,7 @@ final class ImapSession implements Runnable {
                     folder.expungeAtClose();
                 }
                 selected = null;
+                modSequences.endSelection();
             }
             case "IDLE" -> runIdle();
             case "UID" -> {
@@ -259,13 +254,45 @@ final class ImapSession implements Runnable {
             }
             default -> {
                 String responseCode = new FolderCommands(
-                                connection, createClient(), requireAccount(), context.settings())
+                                connection, createClient(), requireAccount(), context.settings(), modSequences)
                         .runCommand(name, reader);
                 synchronizeAfterCommand(true);
                 return responseCode;
             }
         }
         return "";
+    }
+
+    private String selectFolder(boolean isReadOnly, CommandReader reader) throws IOException {
+        MailboxClient client = createClient();
+        SelectCommand command = new SelectCommand(connection, modSequences, reader);
+        closeBeforeSelection();
+        try {
+            SelectedFolder folder = command.selectFolder(client, isReadOnly);
+            if (!viewLease.tryReserveMemory(folder)) {
+                throw ImapException.createNo(NO_VIEW_MEMORY_TEXT);
+            }
+            command.resynchronizeClient(folder);
+            selected = folder;
+        } finally {
+            if (selected == null) {
+                modSequences.endSelection();
+            }
+        }
+        selectedName = command.folderName;
+        return isReadOnly ? "READ-ONLY" : "READ-WRITE";
+    }
+
+    private void closeBeforeSelection() throws IOException {
+        if (selected != null && offersModSequences()) {
+            connection.writeLine("* OK [CLOSED] The previous folder is closed");
+        }
+        selected = null;
+        modSequences.endSelection();
+    }
+
+    private boolean offersModSequences() {
+        return !context.runtime().getKeyedClient().isUpgradePending();
     }
 
     private void recordExpunge(String commandName) {
@@ -327,6 +354,7 @@ final class ImapSession implements Runnable {
                     change = watchSelection();
                     updateViewLease();
                 }
+                modSequences.writePendingReport();
                 if (nanoClock.getAsLong() - keepaliveNanos >= 0) {
                     keepaliveNanos = nanoClock.getAsLong() + AlignedTimers.alignDelay(KEEPALIVE_INTERVAL.toNanos());
                     connection.writeLine("* OK Still idling");
@@ -380,8 +408,8 @@ final class ImapSession implements Runnable {
     }
 
     private String listCapabilities() {
-        String capabilities =
-                CAPABILITIES + " APPENDLIMIT=" + context.settings().maxMessageSizeBytes();
+        String capabilities = CAPABILITIES + (offersModSequences() ? " CONDSTORE QRESYNC" : "") + " APPENDLIMIT="
+                + context.settings().maxMessageSizeBytes();
         return login != null
                 ? capabilities
                 : capabilities

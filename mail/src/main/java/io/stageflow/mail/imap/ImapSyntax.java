@@ -2,6 +2,7 @@ package io.stageflow.mail.imap;
 
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.proto.StoredMessage;
+import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -43,9 +44,25 @@ final class ImapSyntax {
     }
 
     static String formatSet(SequenceSet numbers) {
+        return formatSet(numbers, 0);
+    }
+
+    /** Formats each of {@code numbers} minus {@code base}. */
+    static String formatSet(SequenceSet numbers, long base) {
         return numbers.listRanges().stream()
-                .map(range -> range.start() + (range.end() - range.start() > 1 ? ":" + (range.end() - 1) : ""))
+                .map(range -> formatRange(range, base))
                 .collect(Collectors.joining(","));
+    }
+
+    /** Writes each of {@code numbers} minus {@code base}, without holding the whole text. */
+    static void writeSet(ImapConnection connection, SequenceSet numbers, long base) throws IOException {
+        for (int index = 0; index < numbers.getRangeCount(); index++) {
+            connection.writeText((index == 0 ? "" : ",") + formatRange(numbers.getRange(index), base));
+        }
+    }
+
+    private static String formatRange(SequenceSet.Range range, long base) {
+        return (range.start() - base) + (range.end() - range.start() > 1 ? ":" + (range.end() - 1 - base) : "");
     }
 
     static String formatInternalDate(StoredMessage message) {

@@ -6,8 +6,10 @@ import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /** The commands that change messages of the selected folder. */
 record MessageCommands(
@@ -17,7 +19,9 @@ record MessageCommands(
         SequenceSet uids =
                 name.equals("EXPUNGE") && !usesUids ? SelectedFolder.createAllUids() : resolveSet(reader.readToken(""));
         switch (name) {
-            case "STORE" -> storeFlags(uids, reader);
+            case "STORE" -> {
+                return storeFlags(uids, reader);
+            }
             case "COPY" -> {
                 CopyCommand command = readTarget(reader);
                 command.copyMessages(uids, account, /* requiresAllMessages= */ !usesUids);
@@ -45,14 +49,23 @@ record MessageCommands(
         return folder.view.resolveSet(text, usesUids, true);
     }
 
-    private void storeFlags(SequenceSet uids, CommandReader reader) throws IOException {
+    /** Returns the response code, which may be empty. */
+    private String storeFlags(SequenceSet uids, CommandReader reader) throws IOException {
+        MailboxCommand.Builder command = folder.createCommand(List.of());
+        if (reader.acceptCharacter('(')) {
+            if (!reader.acceptKeyword("UNCHANGEDSINCE")) {
+                throw ImapException.createBad("The only STORE modifier is UNCHANGEDSINCE");
+            }
+            command.setUnchangedSince(reader.readModSequence());
+            reader.expectCharacter(')');
+            folder.modSequences.requireModSequences();
+        }
         String operation = reader.readKeyword();
         FlagSet.Builder flags = FlagSet.newBuilder();
         do {
             flags.setFlagMask(
                     flags.getFlagMask() | flags.mergeFrom(reader.readFlags()).getFlagMask());
         } while (reader.peekCharacter() != '\n');
-        MailboxCommand.Builder command = folder.createCommand(List.of());
         switch (operation) {
             case "FLAGS", "FLAGS.SILENT" -> command.setReplaceFlags(flags);
             case "+FLAGS", "+FLAGS.SILENT" -> command.setAddFlags(flags);
@@ -60,10 +73,33 @@ record MessageCommands(
             default -> throw ImapException.createBad("Expected FLAGS, +FLAGS or -FLAGS");
         }
         folder.requireWritable();
+        SequenceSet modifiedNumbers = new SequenceSet();
         for (var batches = FolderUids.splitBatches(uids).iterator(); batches.hasNext(); ) {
             MailboxReply reply = folder.changeFlags(command.clearUids().addAllUids(batches.next()));
+            SequenceSet modifiedUids = SequenceSet.fromDeltas(reply.getModifiedUidsList());
             if (!operation.endsWith(".SILENT")) {
                 folder.writeFlags(reply, usesUids);
+            } else if (folder.modSequences.reportsModSequences()) {
+                writeSilentResults(reply, modifiedUids, command.hasUnchangedSince());
+            }
+            modifiedNumbers.addAll(usesUids ? modifiedUids : folder.view.findNumbers(modifiedUids));
+        }
+        return modifiedNumbers.isEmpty()
+                ? ""
+                : "MODIFIED " + ImapSyntax.formatSet(modifiedNumbers, usesUids ? folder.state.getUidBase() : 0);
+    }
+
+    /** A client that gets a MODSEQ without FLAGS derives them from its command, so it must know the previous ones. */
+    private void writeSilentResults(MailboxReply reply, SequenceSet modifiedUids, boolean isConditional)
+            throws IOException {
+        Set<Long> changedUids = Set.copyOf(reply.getUidsList());
+        for (StoredMessage message : reply.getMessagesList()) {
+            if (isConditional || changedUids.contains(message.getUid())) {
+                boolean includesFlags = modifiedUids.contains(message.getUid()) || folder.isContested(message.getUid());
+                folder.writeChange(
+                        message,
+                        usesUids,
+                        includesFlags ? "FLAGS " + folder.formatFlags(reply.getState(), message) + " " : "");
             }
         }
     }

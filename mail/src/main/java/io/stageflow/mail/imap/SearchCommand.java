@@ -8,6 +8,7 @@ import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.mailbox.client.FolderSearch;
+import io.stageflow.mail.mailbox.client.ModifiedUids;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.MailSearch;
@@ -64,6 +65,7 @@ final class SearchCommand {
 
     private @Nullable TextCondition firstCondition;
     private Charset charset = UTF_8;
+    private boolean comparesModSequences;
     private int keyCount;
 
     SearchCommand(ImapContext context, ImapConnection connection, SelectedFolder folder, CommandReader reader) {
@@ -108,6 +110,9 @@ final class SearchCommand {
         if (!sequencesWithoutBody.isEmpty()) {
             reportLostBodies(filters);
         }
+        long maxModSequence = comparesModSequences
+                ? FlagFetch.readMaxModSequence(connection, folder, folder.view.findNumbers(matches))
+                : 0;
         connection.writeText("* SEARCH");
         NumberListWriter numbers = new NumberListWriter(connection);
         for (int index = 0; index < matches.getRangeCount(); index++) {
@@ -117,7 +122,7 @@ final class SearchCommand {
             numbers.writeRange(range.start() + offset, range.end() + offset);
         }
         numbers.flushNumbers();
-        connection.writeLine("");
+        connection.writeLine(maxModSequence == 0 ? "" : " (MODSEQ " + maxModSequence + ")");
     }
 
     /**
@@ -213,6 +218,7 @@ final class SearchCommand {
                 String keyword = reader.readString();
                 yield new Key(Cost.SUMMARIES, (filters, uids) -> filters.filterByKeyword(uids, keyword));
             }
+            case "MODSEQ" -> readModSequenceKey();
             case "LARGER", "SMALLER" -> {
                 long sizeBytes = reader.readNumber();
                 yield new Key(
@@ -239,6 +245,25 @@ final class SearchCommand {
                 yield matchSet(name, /* usesUids= */ false);
             }
         };
+    }
+
+    /** A message has one mod-sequence for all flags, so the name and type of an entry have no effect. */
+    private Key readModSequenceKey() throws IOException {
+        if (reader.peekCharacter() == '"') {
+            reader.readString();
+            if (!List.of("PRIV", "SHARED", "ALL").contains(reader.readKeyword())) {
+                throw ImapException.createBad("Expected priv, shared or all");
+            }
+        }
+        long changedSince = Math.max(0, reader.readModSequence() - 1);
+        folder.modSequences.requireModSequences();
+        comparesModSequences = true;
+        return new Key(
+                Cost.SUMMARIES,
+                (_, uids) -> SequenceSets.computeIntersection(
+                        uids,
+                        ModifiedUids.readUids(folder.client, folder.folderId, changedSince)
+                                .uids()));
     }
 
     private SentDate readDays(String name) throws IOException {

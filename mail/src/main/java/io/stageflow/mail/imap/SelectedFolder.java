@@ -39,6 +39,7 @@ final class SelectedFolder {
     final MailboxClient client;
     final int folderId;
     final boolean isReadOnly;
+    final ModSequenceReporter modSequences;
     UidView view = new UidView(new SequenceSet(), 0);
     FolderState state = FolderState.getDefaultInstance();
     /** Messages of the view that no longer exist, because the protocol has not yet allowed an EXPUNGE response. */
@@ -61,11 +62,17 @@ final class SelectedFolder {
     private @Nullable List<String> announcedKeywords;
 
     /** Selects the folder and writes the untagged responses of SELECT. */
-    SelectedFolder(ImapConnection connection, MailboxClient client, OpenedFolder opened, boolean isReadOnly)
+    SelectedFolder(
+            ImapConnection connection,
+            ModSequenceReporter modSequences,
+            MailboxClient client,
+            OpenedFolder opened,
+            boolean isReadOnly)
             throws IOException {
         this.connection = connection;
         this.folderId = opened.folderId();
         this.isReadOnly = isReadOnly;
+        this.modSequences = modSequences;
         MailboxReply snapshot = opened.reply();
         this.client = new MailboxClient(client.keyedClient(), client.mailbox(), snapshot.getUidValidity());
         announceKeywords(snapshot.getState());
@@ -79,11 +86,27 @@ final class SelectedFolder {
         }
         connection.writeLine("* OK [UIDVALIDITY " + snapshot.getUidValidity() + "] UIDs are valid");
         connection.writeLine("* OK [UIDNEXT " + getClientUid(state.getLastUid() + 1) + "] Next UID");
+        modSequences.startSelection(state);
     }
 
     /** The base changes only with the UIDVALIDITY, which ends the selection. */
     long getClientUid(long storedUid) {
         return storedUid - state.getUidBase();
+    }
+
+    /** Returns the UIDs in the set {@code text} that the folder has assigned. A wildcard is the last of those. */
+    SequenceSet parseAssignedUids(String text) {
+        String lastUidText = Long.toString(Math.max(1, getClientUid(state.getLastUid())));
+        SequenceSet uids = view.parseUidRanges(
+                text.replaceAll("(?<![^,:])\\*(?![^,:])", lastUidText), /* isUidSet= */ true, /* isStrict= */ false);
+        uids.removeRange(state.getLastUid() + 1, Long.MAX_VALUE);
+        return uids;
+    }
+
+    /** Reports those of the assigned {@code uids} that are not in the view. */
+    void writeEarlierExpunges(SequenceSet uids) throws IOException {
+        modSequences.writeVanished(
+                SequenceSets.computeDifference(uids, view.selectUids(uids)), state.getUidBase(), /* isEarlier= */ true);
     }
 
     StateQuery.Builder createQuery() {
@@ -155,7 +178,9 @@ final class SelectedFolder {
         if (reply.getUidsCount() > 0 && (wasCurrentAtLastReply || hasOnlyNewMessages)) {
             state = state.toBuilder()
                     .setChangeNumber(state.getChangeNumber() + 1)
+                    .setHighestModSequence((wasCurrentAtLastReply ? reply.getState() : state).getHighestModSequence())
                     .build();
+            recordSynchronization();
         } else if (reply.getUidsCount() > 0) {
             ownChangeNumbers.add(reply.getState().getChangeNumber() + 1);
         }
@@ -166,6 +191,11 @@ final class SelectedFolder {
                 : null;
         announceKeywords(reply.getState());
         return reply;
+    }
+
+    /** Whether {@link #changeFlags} has met another session's change of the message that is still unreported. */
+    boolean isContested(long uid) {
+        return contestedUids.contains(uid);
     }
 
     /** Whether {@link #synchronize} would have learned nothing at the time of {@code reply}. */
@@ -189,7 +219,11 @@ final class SelectedFolder {
     }
 
     MailboxReply readMessages(List<Long> batch, boolean includesHeaderExcerpts) throws IOException {
-        MailboxReply reply = client.readMessages(folderId, batch, includesHeaderExcerpts);
+        return recordReply(client.readMessages(folderId, batch, includesHeaderExcerpts));
+    }
+
+    /** Learns from the state in the reply to a query what is still to be reported, and returns {@code reply}. */
+    MailboxReply recordReply(MailboxReply reply) throws IOException {
         wasCurrentAtLastReply = isCurrent(reply);
         stateWithNewMessages = hasOnlyNewMessages(reply) ? reply.getState() : null;
         announceKeywords(reply.getState());
@@ -260,12 +294,8 @@ final class SelectedFolder {
 
         if (mayExpunge && !unreportedExpunges.isEmpty()) {
             long previousRecentCount = SequenceSets.countSequences(recentUids);
-            for (SequenceSet.Range range : unreportedExpunges.listRanges().reversed()) {
-                for (long uid = range.end() - 1; uid >= range.start(); uid--) {
-                    connection.writeLine("* " + view.findNumber(uid) + " EXPUNGE");
-                }
-                recentUids.removeRange(range.start(), range.end());
-            }
+            writeExpunges();
+            unreportedExpunges.listRanges().forEach(range -> recentUids.removeRange(range.start(), range.end()));
             long recentCount = SequenceSets.countSequences(recentUids);
             if (recentCount != previousRecentCount) {
                 connection.writeLine("* " + recentCount + " RECENT");
@@ -279,14 +309,40 @@ final class SelectedFolder {
         state = reply.getState();
         ownChangeNumbers.removeRange(1, state.getChangeNumber() + 1);
         contestedUids = new SequenceSet();
+        recordSynchronization();
+    }
+
+    private void recordSynchronization() {
+        if (unreportedExpunges.isEmpty()) {
+            modSequences.recordSynchronization(state);
+        }
+    }
+
+    private void writeExpunges() throws IOException {
+        if (modSequences.isQresyncEnabled()) {
+            modSequences.writeVanished(unreportedExpunges, state.getUidBase(), /* isEarlier= */ false);
+            return;
+        }
+        for (SequenceSet.Range range : unreportedExpunges.listRanges().reversed()) {
+            for (long uid = range.end() - 1; uid >= range.start(); uid--) {
+                connection.writeLine("* " + view.findNumber(uid) + " EXPUNGE");
+            }
+        }
     }
 
     void writeFlags(MailboxReply reply, boolean includesUid) throws IOException {
         for (StoredMessage message : reply.getMessagesList()) {
-            connection.writeLine("* " + view.findNumber(message.getUid()) + " FETCH ("
-                    + (includesUid ? "UID " + getClientUid(message.getUid()) + " " : "") + "FLAGS "
-                    + formatFlags(reply.getState(), message) + ")");
+            writeChange(message, includesUid, "FLAGS " + formatFlags(reply.getState(), message) + " ");
         }
+    }
+
+    /** {@code flagsItem} is empty or ends with a space. It may be empty only if the session reports mod-sequences. */
+    void writeChange(StoredMessage message, boolean includesUid, String flagsItem) throws IOException {
+        boolean includesModSequence = modSequences.reportsModSequences();
+        String items = (includesUid || includesModSequence ? "UID " + getClientUid(message.getUid()) + " " : "")
+                + flagsItem
+                + (includesModSequence ? "MODSEQ " + modSequences.formatModSequence(message.getModSequence()) : "");
+        connection.writeLine("* " + view.findNumber(message.getUid()) + " FETCH (" + items.stripTrailing() + ")");
     }
 
     String formatFlags(FolderState folder, StoredMessage message) {

@@ -64,12 +64,24 @@ final class UidView {
 
     /** Like a strict {@link #resolveSet}, but returns sequence numbers, whose ranges do not end at gaps in the UIDs. */
     SequenceSet resolveNumbers(String text, boolean isUidSet) {
+        return findNumbers(parseUidRanges(text, isUidSet, /* isStrict= */ true));
+    }
+
+    /** Returns the sequence numbers of those {@code uids} that are in this view. */
+    SequenceSet findNumbers(SequenceSet uids) {
         SequenceSet numbers = new SequenceSet();
-        for (SequenceSet.Range uids :
-                parseUidRanges(text, isUidSet, /* isStrict= */ true).listRanges()) {
-            numbers.addRange(findCeilingNumber(uids.start()), findCeilingNumber(uids.end()));
+        for (SequenceSet.Range range : uids.listRanges()) {
+            numbers.addRange(findCeilingNumber(range.start()), findCeilingNumber(range.end()));
         }
         return numbers;
+    }
+
+    SequenceSet findUids(SequenceSet numbers) {
+        SequenceSet uids = new SequenceSet();
+        for (SequenceSet.Range range : numbers.listRanges()) {
+            uids.addRange(findUid(range.start()), findUid(range.end() - 1) + 1);
+        }
+        return selectUids(uids);
     }
 
     /** Returns the UIDs of the messages with the sequence numbers {@code numbers}, and unpacks one batch at a time. */
@@ -90,7 +102,7 @@ final class UidView {
     }
 
     /** The result includes UIDs that no message has. */
-    private SequenceSet parseUidRanges(String text, boolean isUidSet, boolean isStrict) {
+    SequenceSet parseUidRanges(String text, boolean isUidSet, boolean isStrict) {
         long last = isUidSet && messageCount > 0 ? findUid(messageCount) - uidBase : messageCount;
         SequenceSet selected = new SequenceSet();
         for (String element : text.split(",", -1)) {
@@ -121,7 +133,7 @@ final class UidView {
     }
 
     /** Returns the UIDs of this view that are in {@code candidates}. */
-    private SequenceSet selectUids(SequenceSet candidates) {
+    SequenceSet selectUids(SequenceSet candidates) {
         SequenceSet selected = new SequenceSet();
         for (SequenceSet.Range candidate : candidates.listRanges()) {
             for (long index = findRangeIndex(candidate.start(), firstUids); index < firstUids.size(); index++) {

@@ -34,8 +34,7 @@ final class FlagIndex {
         long uid = expungedUids.findNextAbsent(1);
         while (true) {
             long firstUid = uid - uid % FlagBitmaps.BITMAP_UID_COUNT;
-            BitSet bitmap =
-                    readBitmap(state, folderId, ((long) FlagBitmaps.getFlagNumber(flag) << UID_BIT_COUNT) + firstUid);
+            BitSet bitmap = readBitmap(state, folderId, FlagBitmaps.getFlagNumber(flag), firstUid);
             while (uid < firstUid + FlagBitmaps.BITMAP_UID_COUNT) {
                 if (!bitmap.get((int) (uid - firstUid))) {
                     return uid;
@@ -93,6 +92,10 @@ final class FlagIndex {
                 state.put(entryKey, bitmap.toByteArray());
             }
         });
+    }
+
+    static BitSet readBitmap(KeyedView state, int folderId, int flagNumber, long firstUid) {
+        return readBitmap(state, folderId, ((long) flagNumber << UID_BIT_COUNT) + firstUid);
     }
 
     private static BitSet readBitmap(KeyedView state, int folderId, long number) {

@@ -32,6 +32,10 @@ final class FolderImporter {
      */
     void applyBatch(MailboxCommand command, boolean isReplayed, MailboxReply.Builder reply) {
         MailboxCommand.Import batch = command.getImportMessages();
+        // A batch without messages is not replayed, so a loss could take its time back.
+        if (batch.getMessagesCount() > 0 || batch.getSourceUidValidity() != folder.getSourceUidValidity()) {
+            writer.modSequences.raiseToClock(writer.epochSeconds);
+        }
         if (ImportRecords.isInEffect(state) && ImportRecords.hasOtherSource(folder, batch)) {
             if (!isReplayed) {
                 throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED);

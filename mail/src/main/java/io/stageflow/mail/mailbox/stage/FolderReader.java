@@ -33,12 +33,16 @@ class FolderReader {
     /** A session that is further behind gets a snapshot. */
     static final int RETAINED_CHANGE_COUNT = 256;
 
+    /** A range of expunged UIDs is stored in the block of its first UID. */
+    static final int EXPUNGED_BLOCK_SIZE = 4096;
+
     private static final int MAX_BLOCKS_PER_REPLY = 1024;
 
     final int folderId;
     final FolderState.Builder folder;
     final MessageTable messageTable;
     final FolderUidValidity uidValidity;
+    final ModSequenceTable modSequences;
     /** Whether the folder had no UIDVALIDITY before this call. */
     final boolean lacksUidValidity;
 
@@ -55,6 +59,7 @@ class FolderReader {
         this.folder = Codec.decodeTrusted(FolderState::parseFrom, value).toBuilder();
         this.messageTable = new MessageTable(reader, folderId, folder);
         this.uidValidity = new FolderUidValidity(reader, folderId, folder);
+        this.modSequences = new ModSequenceTable(reader, folderId, folder);
         if (folder.getLastUid() + countNewReplays() * FolderUids.REPLAY_UID_GAP > FolderUids.MAX_SKIPPED_UID) {
             folder.setUidValidityOffset(folder.getUidValidityOffset() + countNewReplays())
                     .setReplayCount(reader.getReplayCount());
@@ -78,18 +83,33 @@ class FolderReader {
 
     final void describeFolder(MailboxReply.Builder reply) {
         RecordedTransfers.requireNoTransfer(folder);
-        reply.setState(folder.clone().clearDeliveries())
+        reply.setState(folder.clone().clearDeliveries().clearLastModSequenceBlock())
                 .setUidValidity(uidValidity.getValue())
                 .setReplayCount(reader.getReplayCount());
     }
 
     final void readMessages(UidRanges uids, MailboxReply.Builder reply) {
         for (StoredMessage message : messageTable.readMessages(SequenceSet.fromDeltas(uids.getDeltasList()))) {
-            reply.addMessages(
-                    uids.getIncludesHeaderExcerpts()
-                            ? message
-                            : message.toBuilder().clearHeaderExcerpt().build());
+            StoredMessage.Builder record = message.toBuilder().setModSequence(modSequences.getValue(message.getUid()));
+            reply.addMessages(uids.getIncludesHeaderExcerpts() ? record : record.clearHeaderExcerpt());
         }
+    }
+
+    /** Returns those of {@code uids} that still have messages. All of them must once have had one. */
+    final SequenceSet removeExpungedUids(SequenceSet uids) {
+        if (uids.isEmpty()) {
+            return uids;
+        }
+        SequenceSet expungedUids = new SequenceSet();
+        // A range with a former message begins at most one batch before it.
+        long startBlock = Math.max(0, uids.getRange(0).start() - FolderUids.BATCH_SIZE) / EXPUNGED_BLOCK_SIZE;
+        long endBlock = uids.getRange(uids.getRangeCount() - 1).end() / EXPUNGED_BLOCK_SIZE + 1;
+        MailboxLayout.EXPUNGED.scanEntries(reader, folderId, startBlock, endBlock, (_, value) -> {
+            expungedUids.addAll(SequenceSet.fromDeltas(Codec.<FolderChange>decodeTrusted(FolderChange::parseFrom, value)
+                    .getExpungedUidsList()));
+            return true;
+        });
+        return SequenceSets.computeDifference(uids, expungedUids);
     }
 
     final void readSnapshot(MailboxReply.Builder reply) {

@@ -22,8 +22,6 @@ import java.util.function.LongConsumer;
 
 /** Changes one folder during one call of the stage, which ends with {@link #saveFolder}. */
 final class FolderWriter extends FolderReader {
-    private static final int EXPUNGED_BLOCK_SIZE = 4096;
-
     private final KeyedState state;
     final long epochSeconds;
     final boolean isVersion1;
@@ -119,6 +117,7 @@ final class FolderWriter extends FolderReader {
         long uid = folder.getLastUid() + 1;
         folder.setLastUid(uid).setLastSequence(Math.max(folder.getLastSequence(), message.getSequence()));
         storeMessage.accept(uid);
+        modSequences.assignNextValue(uid);
         if (uid % FolderUids.BATCH_SIZE == 0) {
             saveLastBlocks();
         }
@@ -195,6 +194,7 @@ final class FolderWriter extends FolderReader {
             }
             putMessage(message.getUid(), (isFromImport ? stored : stored.clearSourceUid()).build());
             flaggedUids.add(message.getUid());
+            modSequences.assignNextValue(message.getUid());
         }
         return changed;
     }
@@ -203,10 +203,12 @@ final class FolderWriter extends FolderReader {
         subtractMessage(message);
         state.delete(messageTable.findEntryKey(message.getUid()));
         expungedUids.add(message.getUid());
+        modSequences.assignNextValue(message.getUid());
     }
 
     void saveFolder() {
         flagIndex.saveBitmaps();
+        modSequences.saveBlocks(state);
         if (!flaggedUids.isEmpty() || !expungedUids.isEmpty()) {
             saveChange();
         }
@@ -222,6 +224,8 @@ final class FolderWriter extends FolderReader {
                 MailboxLayout.ABSENT_SOURCE_UIDS,
                 MailboxLayout.EXPUNGED,
                 MailboxLayout.CHANGE,
+                MailboxLayout.MOD_SEQUENCE_BLOCK,
+                MailboxLayout.MOD_SEQUENCE_INDEX,
                 MailboxLayout.SEQUENCES,
                 MailboxLayout.SIZES);
     }

@@ -43,6 +43,10 @@ enum MailboxLayout {
     EXPUNGED('X'),
     /** A recent FolderChange, by change number. */
     CHANGE('C'),
+    /** A ModSequenceBlock other than the folder's last, by its first UID. */
+    MOD_SEQUENCE_BLOCK('O'),
+    /** The first UID (8 bytes) of each {@link #MOD_SEQUENCE_BLOCK}, by its greatest mod-sequence. */
+    MOD_SEQUENCE_INDEX('H'),
     /** A SequenceBlock, by its last UID. It lets a search map index hits to UIDs without reading every message. */
     SEQUENCES('S'),
     /** A SequenceBlock with message sizes in place of sequences. */

@@ -26,7 +26,6 @@ import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.IndexOutputs;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongBinaryOperator;
 
 /** The keyed stage that holds mailboxes. A delivery writes one entry and reads none: see {@link Deliveries}. */
 public final class MailboxStage implements KeyedStage<Delivery> {
@@ -148,7 +147,8 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                 reader.readSequenceBlocks(MailboxLayout.SEQUENCES, query.getSequencesFromUid(), reply);
             case SIZES_FROM_UID -> reader.readSequenceBlocks(MailboxLayout.SIZES, query.getSizesFromUid(), reply);
             case FLAG_BITMAPS -> reader.readFlagBitmaps(query.getFlagBitmaps(), reply);
-
+            case FLAG_LISTING -> reply.setFlagListing(new FlagLister(state, reader).listFlags(query.getFlagListing()));
+            case MODIFICATIONS -> reader.modSequences.readModifiedUids(query.getModifications(), reply);
             default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
         }
     }
@@ -168,7 +168,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         List<StoredMessage> messages = writer.messageTable.readBatch(command.getUidsList()).stream()
                 .filter(message -> !command.getIsFromImport() || message.getSourceUid() != 0)
                 .toList();
-        FlagChange flagChange = new FlagChange(writer, messages, command.getIsFromImport(), reply);
+        FlagChange flagChange = new FlagChange(writer, messages, command, reply);
         switch (command.getActionCase()) {
             case ADD_FLAGS -> flagChange.applyFlags(command.getAddFlags(), (old, given) -> old | given);
             case REPLACE_FLAGS -> flagChange.applyFlags(command.getReplaceFlags(), (_, given) -> given);
@@ -208,7 +208,10 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
         }
         ConditionalAppends.recordPreparation(state, writer.folder, command);
-        reply.getStateBuilder().clearKeywords().addAllKeywords(writer.folder.getKeywordsList());
+        reply.getStateBuilder()
+                .clearKeywords()
+                .addAllKeywords(writer.folder.getKeywordsList())
+                .setHighestModSequence(writer.folder.getHighestModSequence());
         writer.saveFolder();
     }
 
@@ -256,24 +259,6 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                 state.releaseBody(StoredMessages.getBodyReference(append.getMessage()));
             }
             throw rejection;
-        }
-    }
-
-    private record FlagChange(
-            FolderWriter writer, List<StoredMessage> messages, boolean isFromImport, MailboxReply.Builder reply) {
-        void applyFlags(FlagSet flags, LongBinaryOperator operator) {
-            long keywordMask = writer.defineKeywords(flags.getKeywordsList());
-            for (StoredMessage message : messages) {
-                StoredMessage changed = writer.setFlags(
-                        message,
-                        (int) operator.applyAsLong(message.getFlagMask(), flags.getFlagMask()),
-                        operator.applyAsLong(message.getKeywordMask(), keywordMask),
-                        isFromImport);
-                reply.addMessages(changed.toBuilder().clearHeaderExcerpt());
-                if (!changed.equals(message)) {
-                    reply.addUids(message.getUid());
-                }
-            }
         }
     }
 }

@@ -1,0 +1,39 @@
+package io.stageflow.mail.mailbox.stage;
+
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.proto.FlagSet;
+import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StoredMessage;
+import java.util.List;
+import java.util.function.LongBinaryOperator;
+
+/** Changes the flags of one batch of messages. The caller saves {@code writer}. */
+record FlagChange(
+        FolderWriter writer, List<StoredMessage> messages, MailboxCommand command, MailboxReply.Builder reply) {
+    /** {@code operator} gets a message's mask and that of {@code flags}. */
+    void applyFlags(FlagSet flags, LongBinaryOperator operator) {
+        long keywordMask = writer.defineKeywords(flags.getKeywordsList());
+        SequenceSet modifiedUids = new SequenceSet();
+        for (StoredMessage message : messages) {
+            StoredMessage changed = message;
+            if (command.hasUnchangedSince()
+                    && writer.modSequences.getValue(message.getUid()) > command.getUnchangedSince()) {
+                modifiedUids.add(message.getUid());
+            } else {
+                changed = writer.setFlags(
+                        message,
+                        (int) operator.applyAsLong(message.getFlagMask(), flags.getFlagMask()),
+                        operator.applyAsLong(message.getKeywordMask(), keywordMask),
+                        command.getIsFromImport());
+            }
+            reply.addMessages(changed.toBuilder()
+                    .clearHeaderExcerpt()
+                    .setModSequence(writer.modSequences.getValue(message.getUid())));
+            if (!changed.equals(message)) {
+                reply.addUids(message.getUid());
+            }
+        }
+        reply.addAllModifiedUids(modifiedUids.toDeltas());
+    }
+}
