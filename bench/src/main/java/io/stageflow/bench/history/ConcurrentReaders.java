@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 /**
  * Reads the busiest mailboxes again and again while faults happen, each time through the next node. Each listing of a
  * folder must extend the previous one: no message disappears, changes its UID or bytes, or appears below a UID that was
- * seen.
+ * seen. A {@link ModSequenceChecker} also visits each folder.
  */
 public final class ConcurrentReaders implements AutoCloseable {
     private static final int MAILBOX_COUNT = 8;
@@ -60,8 +60,9 @@ public final class ConcurrentReaders implements AutoCloseable {
 
     private void readRepeatedly(int mailbox) {
         Map<String, List<History.StoredMessage>> seenFolders = new HashMap<>();
+        Map<String, ModSequenceChecker> checkersByFolder = new HashMap<>();
         for (int nodeNumber = mailbox; !isClosed; nodeNumber++) {
-            readFolders(cluster.selectNode(nodeNumber), mailbox).ifPresent(folders -> {
+            readFolders(cluster.selectNode(nodeNumber), mailbox, checkersByFolder).ifPresent(folders -> {
                 readCount.increment();
                 seenFolders.forEach((folder, seen) -> {
                     if (!isPrefix(seen, folders.getOrDefault(folder, List.of()))) {
@@ -82,13 +83,22 @@ public final class ConcurrentReaders implements AutoCloseable {
     }
 
     /** Returns nothing after an error, which a node may give during a fault. */
-    private Optional<Map<String, List<History.StoredMessage>>> readFolders(ClusterFile.Node node, int mailbox) {
+    private Optional<Map<String, List<History.StoredMessage>>> readFolders(ClusterFile.Node node, int mailbox, Map<String, ModSequenceChecker> checkersByFolder) {
         try (ImapClient client = new ImapClient()) {
             client.connect(node.getImapAddress());
             client.logIn(cluster.formatAddress(mailbox), cluster.imapPassword());
             Map<String, List<History.StoredMessage>> folders = new HashMap<>();
             for (String folder : client.listNonEmptyFolders()) {
                 folders.put(folder, MailboxVerifier.fetchFolder(client, folder, history));
+            }
+            if (String.join("", client.runCommand("CAPABILITY")).contains(" QRESYNC")) {
+                client.runCommand("ENABLE QRESYNC");
+                for (String folder : folders.keySet()) {
+                    checkersByFolder
+                            .computeIfAbsent(folder, ModSequenceChecker::new)
+                            .visitFolder(client)
+                            .ifPresent(violation -> violationsByMailbox.put(mailbox, "user" + mailbox + " " + violation));
+                }
             }
             return Optional.of(folders);
         } catch (IOException unavailable) {
