@@ -62,18 +62,19 @@ public final class ConcurrentReaders implements AutoCloseable {
         Map<String, List<History.StoredMessage>> seenFolders = new HashMap<>();
         Map<String, ModSequenceChecker> checkersByFolder = new HashMap<>();
         for (int nodeNumber = mailbox; !isClosed; nodeNumber++) {
-            readFolders(cluster.selectNode(nodeNumber), mailbox, checkersByFolder).ifPresent(folders -> {
-                readCount.increment();
-                seenFolders.forEach((folder, seen) -> {
-                    if (!isPrefix(seen, folders.getOrDefault(folder, List.of()))) {
-                        violationsByMailbox.put(
-                                mailbox,
-                                "A listing of folder=" + folder + " of user" + mailbox
-                                        + " does not extend the previous one");
-                    }
-                });
-                seenFolders.putAll(folders);
-            });
+            readFolders(cluster.selectNode(nodeNumber), mailbox, checkersByFolder)
+                    .ifPresent(folders -> {
+                        readCount.increment();
+                        seenFolders.forEach((folder, seen) -> {
+                            if (!isPrefix(seen, folders.getOrDefault(folder, List.of()))) {
+                                violationsByMailbox.put(
+                                        mailbox,
+                                        "A listing of folder=" + folder + " of user" + mailbox
+                                                + " does not extend the previous one");
+                            }
+                        });
+                        seenFolders.putAll(folders);
+                    });
             LockSupport.parkNanos(READ_INTERVAL.toNanos());
         }
     }
@@ -83,7 +84,8 @@ public final class ConcurrentReaders implements AutoCloseable {
     }
 
     /** Returns nothing after an error, which a node may give during a fault. */
-    private Optional<Map<String, List<History.StoredMessage>>> readFolders(ClusterFile.Node node, int mailbox, Map<String, ModSequenceChecker> checkersByFolder) {
+    private Optional<Map<String, List<History.StoredMessage>>> readFolders(
+            ClusterFile.Node node, int mailbox, Map<String, ModSequenceChecker> checkersByFolder) {
         try (ImapClient client = new ImapClient()) {
             client.connect(node.getImapAddress());
             client.logIn(cluster.formatAddress(mailbox), cluster.imapPassword());
@@ -97,7 +99,8 @@ public final class ConcurrentReaders implements AutoCloseable {
                     checkersByFolder
                             .computeIfAbsent(folder, ModSequenceChecker::new)
                             .visitFolder(client)
-                            .ifPresent(violation -> violationsByMailbox.put(mailbox, "user" + mailbox + " " + violation));
+                            .ifPresent(
+                                    violation -> violationsByMailbox.put(mailbox, "user" + mailbox + " " + violation));
                 }
             }
             return Optional.of(folders);

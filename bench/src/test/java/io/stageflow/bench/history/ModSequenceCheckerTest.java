@@ -1,9 +1,11 @@
 package io.stageflow.bench.history;
-import org.junit.jupiter.params.provider.CsvSource;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The first visit has found one message without flags, at the mod-sequence 5. */
 class ModSequenceCheckerTest {
@@ -18,18 +20,25 @@ class ModSequenceCheckerTest {
         "9, 6, true, '', 3, uid=1 changed"
     })
     void findsFallingValuesAndOmittedChanges(
-            long uidValidity, long highestModSequence, boolean isReported, String flags, long modSequence, String expectedViolation) {
+            long uidValidity,
+            long highestModSequence,
+            boolean isReported,
+            String flags,
+            long modSequence,
+            String expectedViolation) {
         ModSequenceChecker checker = new ModSequenceChecker("INBOX");
-        assertThat(checker.checkResponses(createSelection(9, 5, ""), List.of(formatMessage("", 5)))).isEmpty();
+        assertThat(checker.checkResponses(createSelection(9, 5, ""), List.of(formatMessage("", 5))))
+                .isEmpty();
         String message = formatMessage(flags, modSequence);
-        Optional<String> violation =
-                checker.checkResponses(createSelection(uidValidity, highestModSequence, isReported ? message : ""), List.of(message));
+        Optional<String> violation = checker.checkResponses(
+                createSelection(uidValidity, highestModSequence, isReported ? message : ""), List.of(message));
         assertThat(violation.isEmpty()).isEqualTo(expectedViolation.isEmpty());
         assertThat(violation.orElse("")).contains(expectedViolation);
     }
 
     private static List<String> createSelection(long uidValidity, long highestModSequence, String change) {
-        return List.of("* OK [UIDVALIDITY " + uidValidity + "]", "* OK [HIGHESTMODSEQ " + highestModSequence + "]", change);
+        return List.of(
+                "* OK [UIDVALIDITY " + uidValidity + "]", "* OK [HIGHESTMODSEQ " + highestModSequence + "]", change);
     }
 
     private static String formatMessage(String flags, long modSequence) {

@@ -27,6 +27,7 @@ final class CommandReader {
     private int remainingBytes;
     private String line = "";
     private int position;
+    private String tag = "*";
 
     /** Reads one element of a list. */
     interface ElementReader<T> {
@@ -39,6 +40,15 @@ final class CommandReader {
         this.connection = connection;
         this.remainingBytes = maxCommandBytes;
         readLine();
+    }
+
+    void readTag() {
+        tag = readToken("*+");
+    }
+
+    /** Returns an asterisk unless {@link #readTag} has succeeded. */
+    String getTag() {
+        return tag;
     }
 
     /** Continues with the line that follows a literal. */

@@ -1,19 +1,14 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.core.util.SequenceSet;
-import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.client.MailboxClient;
-import io.stageflow.mail.mailbox.client.OpenedFolder;
-import io.stageflow.mail.proto.FolderOpening;
-import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
@@ -26,6 +21,7 @@ record FolderCommands(
         ImapSettings settings,
         ModSequenceReporter modSequences) {
     String runCommand(String command, CommandReader reader) throws IOException {
+        StatusCommand status = new StatusCommand(connection, client, settings, modSequences);
         switch (command) {
             case "CREATE" -> createFolder(readLastName(reader));
             case "DELETE" -> client.deleteFolder(readLastName(reader));
@@ -36,9 +32,8 @@ record FolderCommands(
             case "UNSUBSCRIBE" ->
                 client.executeCommand(
                         MailboxCommand.newBuilder().setUnsubscribe(FolderNames.validateName(readLastName(reader))));
-            case "LIST", "LSUB" ->
-                new ListCommand(connection, client, settings.getFolderNames(), command).listFolders(reader);
-            case "STATUS" -> writeStatus(reader.readFolderName(), reader.readList(reader::readKeyword));
+            case "LIST", "LSUB" -> new ListCommand(status, command, reader).listFolders();
+            case "STATUS" -> status.writeStatus(reader.readFolderName(), status.readItems(reader));
             case "NAMESPACE" ->
                 connection.writeLine(
                         "* NAMESPACE ((\"\" " + settings.getFolderNames().formatDelimiter() + ")) NIL NIL");
@@ -113,38 +108,6 @@ record FolderCommands(
         } catch (MailboxException rejection) {
             throw new IOException(failureText, rejection);
         }
-    }
-
-    private void writeStatus(String name, List<String> items) throws IOException {
-        if (items.contains("HIGHESTMODSEQ")) {
-            modSequences.enableCondstore();
-        }
-        MailboxReply reply = OpenedFolder.openFolder(
-                        client,
-                        FolderOpening.newBuilder()
-                                .setName(name)
-                                .setIncludesSelection(items.contains("RECENT"))
-                                .build())
-                .reply();
-        FolderState state = reply.getState();
-        connection.writeLine("* STATUS " + settings.getFolderNames().formatName(name) + " "
-                + ImapSyntax.formatList(items.stream()
-                        .map(item -> item + " "
-                                + switch (item) {
-                                    case "MESSAGES" -> state.getMessageCount();
-                                    case "RECENT" ->
-                                        SequenceSets.countSequences(SequenceSets.computeDifference(
-                                                SequenceSets.createRange(
-                                                        state.getLastClaimedUid() + 1, state.getLastUid() + 1),
-                                                FolderUids.collectExpungedUids(reply)));
-                                    case "UIDNEXT" -> state.getLastUid() + 1 - state.getUidBase();
-                                    case "UIDVALIDITY" -> reply.getUidValidity();
-                                    case "UNSEEN" -> state.getMessageCount() - state.getSeenCount();
-                                    case "HIGHESTMODSEQ" -> state.getHighestModSequence();
-                                    case "APPENDLIMIT" -> settings.maxMessageSizeBytes();
-                                    case "SIZE" -> state.getSizeBytes();
-                                    default -> throw ImapException.createBad("The STATUS item is unknown");
-                                })));
     }
 
     private void writeQuota(String rootName) throws IOException {

@@ -29,7 +29,7 @@ final class ImapSession implements Runnable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ImapSession.class);
     private static final String CAPABILITIES =
-            "IMAP4rev1 LITERAL+ SASL-IR ID IDLE NAMESPACE CHILDREN SPECIAL-USE UIDPLUS MOVE UNSELECT UNAUTHENTICATE QUOTA STATUS=SIZE ENABLE";
+            "IMAP4rev1 LITERAL+ SASL-IR ID IDLE NAMESPACE CHILDREN SPECIAL-USE UIDPLUS MOVE UNSELECT UNAUTHENTICATE QUOTA STATUS=SIZE ENABLE ESEARCH LIST-EXTENDED LIST-STATUS";
 
     static final String OVERLOAD_TEXT = "[UNAVAILABLE] The server is overloaded; try again later";
 
@@ -138,7 +138,8 @@ final class ImapSession implements Runnable {
         }
         String tag = "*";
         try {
-            tag = reader.readToken("*+");
+            reader.readTag();
+            tag = reader.getTag();
             reader.checkLength();
             String name = reader.readKeyword();
             if (!admitCommand(name)) {

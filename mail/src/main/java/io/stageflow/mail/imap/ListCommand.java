@@ -1,10 +1,11 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.net.TimeSlice;
 import io.stageflow.mail.proto.FolderCatalog;
-import io.stageflow.mail.proto.FolderEntry;
+import io.stageflow.mail.proto.MailboxReply;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,33 +13,90 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** LIST and LSUB. Their time is linear in the names and the response, and they hold only the names. */
-record ListCommand(ImapConnection connection, MailboxClient client, FolderNames folderNames, String command) {
+/**
+ * LIST, with the options of RFC 5258, 5819 and 6154, and LSUB. Their time is linear in the names and the response, and
+ * they hold only the names.
+ */
+final class ListCommand {
+    private static final int MAX_PATTERN_COUNT = 64;
     private static final int NAME_OVERHEAD_BYTES = 100;
 
     /** The special-use attributes of top-level folders, by lower-case name. */
     private static final Map<String, String> SPECIAL_USES = Map.of(
             "junk", "\\Junk", "sent", "\\Sent", "drafts", "\\Drafts", "trash", "\\Trash", "archive", "\\Archive");
 
-    void listFolders(CommandReader reader) throws IOException {
-        boolean isSpecialUseOnly = reader.peekCharacter() == '(' && readOptions(reader);
+    private final ImapConnection connection;
+    private final MailboxClient client;
+    private final FolderNames folderNames;
+    private final StatusCommand status;
+    private final String command;
+    private final List<String> selectionOptions;
+    private final List<String> patternTexts;
+    private final NavigableSet<String> folders = new TreeSet<>();
+    private final NavigableSet<String> subscriptions = new TreeSet<>();
+    private boolean returnsSubscribed;
+    private List<String> statusItems = List.of();
+
+    ListCommand(StatusCommand status, String command, CommandReader reader) throws IOException {
+        this.connection = status.connection();
+        this.client = status.client();
+        this.folderNames = status.settings().getFolderNames();
+        this.status = status;
+        this.command = command;
+        selectionOptions = reader.peekCharacter() == '(' ? readSelectionOptions(reader) : List.of();
+        returnsSubscribed = selectionOptions.contains("SUBSCRIBED");
         String reference = reader.readString();
-        String pattern = reader.readString();
+        List<String> patterns = reader.readList(reader::readString);
         if (reader.acceptKeyword("RETURN")) {
-            readOptions(reader);
+            reader.readList(() -> readReturnOption(reader));
         }
         reader.expectEnd();
-        if (reference.length() + pattern.length() > Folders.MAX_NAME_LENGTH + 2) {
+        if (patterns.size() > MAX_PATTERN_COUNT) {
+            throw ImapException.createBad("[LIMIT] A LIST has at most " + MAX_PATTERN_COUNT + " patterns");
+        }
+        if (patterns.stream()
+                .anyMatch(pattern -> reference.length() + pattern.length() > Folders.MAX_NAME_LENGTH + 2)) {
             throw ImapException.createBad("The pattern is longer than any name");
         }
-        if (pattern.isEmpty() && isList()) {
-            writeEntry("", "\\Noselect");
+        patternTexts = isList() && patterns.equals(List.of(""))
+                ? List.of()
+                : patterns.stream()
+                        .map(pattern -> folderNames.swapDelimiters(reference + pattern))
+                        .toList();
+    }
+
+    private static List<String> readSelectionOptions(CommandReader reader) throws IOException {
+        List<String> options = reader.readList(reader::readKeyword);
+        if (!Set.of("SUBSCRIBED", "SPECIAL-USE", "REMOTE", "RECURSIVEMATCH").containsAll(options)) {
+            throw ImapException.createBad("The selection option is unknown");
+        }
+        if (options.contains("RECURSIVEMATCH") && !options.contains("SUBSCRIBED")) {
+            throw ImapException.createBad("RECURSIVEMATCH needs SUBSCRIBED");
+        }
+        return options;
+    }
+
+    private String readReturnOption(CommandReader reader) throws IOException {
+        String option = reader.readKeyword();
+        switch (option) {
+            case "SUBSCRIBED" -> returnsSubscribed = true;
+            case "STATUS" -> statusItems = status.readItems(reader);
+            case "CHILDREN", "SPECIAL-USE" -> {} // Every response has these attributes.
+            default -> throw ImapException.createBad("The return option is unknown");
+        }
+        return option;
+    }
+
+    void listFolders() throws IOException {
+        if (patternTexts.isEmpty()) {
+            writeEntry("", Stream.of("\\Noselect"), "");
         } else {
-            writeMatches(
-                    readNames(), new ListPattern(folderNames.swapDelimiters(reference + pattern)), isSpecialUseOnly);
+            readNames();
+            writeMatches(patternTexts.stream().map(ListPattern::new).toList());
         }
     }
 
@@ -46,32 +104,33 @@ record ListCommand(ImapConnection connection, MailboxClient client, FolderNames 
         return command.equals("LIST");
     }
 
-    private NavigableSet<String> readNames() {
+    private void readNames() {
         long nameCount = client.countNames();
         // The reply, the catalog that is parsed from it, and the sorted names.
         reserveMemory(nameCount * (3 * Folders.MAX_NAME_LENGTH + NAME_OVERHEAD_BYTES));
         FolderCatalog catalog = client.readCatalog();
         reserveMemory(2L * catalog.getSerializedSize() + nameCount * NAME_OVERHEAD_BYTES);
-        return new TreeSet<>(
-                isList()
-                        ? Folders.listFolders(catalog).stream()
-                                .map(FolderEntry::getName)
-                                .toList()
-                        : Folders.listSubscriptions(catalog));
+        Folders.listFolders(catalog).forEach(folder -> folders.add(folder.getName()));
+        subscriptions.addAll(Folders.listSubscriptions(catalog));
     }
 
     private void reserveMemory(long sizeBytes) {
         connection.reserveCommandMemory(Math.max(0, sizeBytes - SessionMemory.UNRESERVED_BYTES));
     }
 
-    private void writeMatches(NavigableSet<String> names, ListPattern pattern, boolean isSpecialUseOnly)
-            throws IOException {
+    private void writeMatches(List<ListPattern> patterns) throws IOException {
+        boolean listsSubscriptions = !isList() || selectionOptions.contains("SUBSCRIBED");
+        boolean isSpecialUseOnly = selectionOptions.contains("SPECIAL-USE");
+        boolean listsAncestors = !isSpecialUseOnly
+                && (!selectionOptions.contains("SUBSCRIBED") || selectionOptions.contains("RECURSIVEMATCH"));
+        NavigableSet<String> names = listsSubscriptions ? subscriptions : folders;
         char[] previousDescendant = {};
         for (String name : names) {
-            BitSet matchingLengths = pattern.matchPrefixes(name);
+            BitSet matchingLengths = new BitSet();
+            patterns.forEach(pattern -> matchingLengths.or(pattern.matchPrefixes(name)));
             boolean isMatch = matchingLengths.get(name.length());
-            // LSUB names an unsubscribed parent only in place of a child that the pattern excludes.
-            if (!isSpecialUseOnly && (isList() || !isMatch)) {
+            // An unsubscribed parent appears only in place of a child that the patterns exclude.
+            if (listsAncestors && !(listsSubscriptions && isMatch)) {
                 // The descendants of a name are adjacent, so the ancestors within the common prefix are already
                 // written.
                 char[] descendant = name.toCharArray();
@@ -79,17 +138,14 @@ record ListCommand(ImapConnection connection, MailboxClient client, FolderNames 
                         length >= 0;
                         length = name.indexOf('/', length + 1)) {
                     if (matchingLengths.get(length) && !names.contains(name.substring(0, length))) {
-                        writeEntry(name.substring(0, length), "\\Noselect", isList() ? "\\HasChildren" : "");
+                        writeName(name.substring(0, length));
                     }
                 }
                 previousDescendant = descendant;
             }
-            String specialUse = SPECIAL_USES.getOrDefault(name.toLowerCase(Locale.ROOT), "");
-            if (isMatch && !(isSpecialUseOnly && specialUse.isEmpty())) {
-                writeEntry(
-                        name,
-                        !isList() ? "" : hasChildren(names, name) ? "\\HasChildren" : "\\HasNoChildren",
-                        specialUse);
+            if (isMatch && !(isSpecialUseOnly && findSpecialUse(name).isEmpty())) {
+                writeName(name);
+                writeStatus(name);
             }
             TimeSlice.yieldIfExpired();
         }
@@ -100,20 +156,47 @@ record ListCommand(ImapConnection connection, MailboxClient client, FolderNames 
         return nextName != null && nextName.startsWith(name + "/");
     }
 
-    /** Omits empty {@code attributes}. */
-    private void writeEntry(String name, String... attributes) throws IOException {
-        connection.writeLine("* " + command + " "
-                + ImapSyntax.formatList(Stream.of(attributes).filter(attribute -> !attribute.isEmpty())) + " "
-                + folderNames.formatDelimiter() + " "
-                + folderNames.formatName(name));
+    private static String findSpecialUse(String name) {
+        return SPECIAL_USES.getOrDefault(name.toLowerCase(Locale.ROOT), "");
     }
 
-    /** Returns whether the option SPECIAL-USE is given. */
-    private static boolean readOptions(CommandReader reader) throws IOException {
-        List<String> options = reader.readList(reader::readKeyword);
-        if (!options.stream().allMatch("SPECIAL-USE"::equals)) {
-            throw ImapException.createBad("The only LIST option is SPECIAL-USE");
+    private void writeName(String name) throws IOException {
+        if (!isList()) {
+            writeEntry(name, Stream.of(subscriptions.contains(name) ? findSpecialUse(name) : "\\Noselect"), "");
+            return;
         }
-        return !options.isEmpty();
+        String absence = selectionOptions.contains("SUBSCRIBED") ? "\\NonExistent" : "\\Noselect";
+        writeEntry(
+                name,
+                Stream.of(
+                        returnsSubscribed && subscriptions.contains(name) ? "\\Subscribed" : "",
+                        folders.contains(name) ? "" : absence,
+                        hasChildren(folders, name) ? "\\HasChildren" : "\\HasNoChildren",
+                        folders.contains(name) ? findSpecialUse(name) : ""),
+                selectionOptions.contains("RECURSIVEMATCH") && hasChildren(subscriptions, name)
+                        ? " (\"CHILDINFO\" (\"SUBSCRIBED\"))"
+                        : "");
+    }
+
+    /** Omits a folder that another session has deleted or renamed. */
+    private void writeStatus(String name) throws IOException {
+        try {
+            if (!statusItems.isEmpty() && folders.contains(name)) {
+                status.writeStatus(name, statusItems);
+            }
+        } catch (MailboxException rejection) {
+            if (rejection.getStatus() != MailboxReply.Status.NO_SUCH_FOLDER
+                    && rejection.getStatus() != MailboxReply.Status.FOLDER_RENAMED) {
+                throw rejection;
+            }
+        }
+    }
+
+    /** Omits empty {@code attributes}. */
+    private void writeEntry(String name, Stream<String> attributes, String suffix) throws IOException {
+        connection.writeLine("* " + command + " "
+                + ImapSyntax.formatList(attributes.filter(attribute -> !attribute.isEmpty())) + " "
+                + folderNames.formatDelimiter() + " "
+                + folderNames.formatName(name) + suffix);
     }
 }

@@ -76,6 +76,7 @@ final class SearchCommand {
     }
 
     void writeResult(boolean usesUids) throws IOException {
+        SearchResponse response = new SearchResponse(connection, folder, usesUids, SearchResponse.readOptions(reader));
         if (reader.acceptKeyword("CHARSET")) {
             try {
                 charset = Charset.forName(reader.readString());
@@ -110,19 +111,7 @@ final class SearchCommand {
         if (!sequencesWithoutBody.isEmpty()) {
             reportLostBodies(filters);
         }
-        long maxModSequence = comparesModSequences
-                ? FlagFetch.readMaxModSequence(connection, folder, folder.view.findNumbers(matches))
-                : 0;
-        connection.writeText("* SEARCH");
-        NumberListWriter numbers = new NumberListWriter(connection);
-        for (int index = 0; index < matches.getRangeCount(); index++) {
-            SequenceSet.Range range = matches.getRange(index);
-            long offset = (usesUids ? folder.getClientUid(range.start()) : folder.view.findNumber(range.start()))
-                    - range.start();
-            numbers.writeRange(range.start() + offset, range.end() + offset);
-        }
-        numbers.flushNumbers();
-        connection.writeLine(maxModSequence == 0 ? "" : " (MODSEQ " + maxModSequence + ")");
+        response.writeMatches(reader.getTag(), matches, comparesModSequences);
     }
 
     /**
