@@ -61,6 +61,13 @@ public final class SequenceSet {
 
     /** Takes linear time. */
     public void addAll(SequenceSet other) {
+        if (boundCount > 0 && other.boundCount > 0 && other.bounds[0] >= bounds[boundCount - 1]) {
+            // A merge would copy this set for each of many ascending parts.
+            for (int index = 0; index < other.boundCount; index += 2) {
+                addRange(other.bounds[index], other.bounds[index + 1]);
+            }
+            return;
+        }
         long[] ownBounds = bounds;
         int ownCount = boundCount;
         long[] otherBounds = other.bounds;
