@@ -4,7 +4,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A compressed format that {@link ContainerFinder} recognizes but does not unpack. */
+/** A compressed or encoded format that {@link ContainerFinder} recognizes but does not unpack. */
 enum Container {
     /** clamd unpacks it only with a module that Debian omits. */
     RAR("RAR", Support.PROBED, "526172211a0700", "526172211a070100"),
@@ -28,6 +28,21 @@ enum Container {
     XAR("XAR", Support.UNPACKED, "78617221001c"),
     EGG("EGG", Support.UNPACKED, "454747410001"),
     ALZ("ALZ", Support.UNPACKED, "414c5a01"),
+    // The texts "/EmbeddedFile", "\\objdata", "NullsoftInst", and the first lines of uuencode, yEnc and BinHex.
+    PDF_ATTACHMENT("PDF", Support.UNPACKED, "2f456d62656464656446696c65"),
+    RTF_OBJECT("RTF", Support.UNPACKED, "5c6f626a64617461"),
+    INSTALLER("NSIS", Support.UNPACKED, "4e756c6c736f6674496e7374"),
+    TEXT_ENCODING(
+            "encoded text",
+            Support.UNPACKED,
+            "626567696e2036303020",
+            "626567696e2036343420",
+            "626567696e2036363420",
+            "626567696e2036363620",
+            "626567696e2037353520",
+            "626567696e2037373720",
+            "3d79626567696e20",
+            "636f6e76657274656420776974682042696e486578"),
     ZIP_OTHER_METHOD("ZIP", Support.UNPACKED),
     BEYOND_LIMITS("a large or deeply nested archive", Support.UNPACKED);
 

@@ -26,7 +26,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +55,9 @@ public final class Daemon {
         }
     }
 
+    /** A failed ping ends the scan once {@code earliestEndNanos} has passed. */
+    private record RunningScan(CompletableFuture<Void> deadline, long earliestEndNanos) {}
+
     /**
      * A daemon with one worker answers no ping during a scan, so a failed ping ends only scans of at least this age.
      */
@@ -68,8 +71,7 @@ public final class Daemon {
     private final Duration scanTimeout;
     private final HostResolver resolver;
 
-    /** For each running scan, the time after which a failed ping ends it. */
-    private final Map<CompletableFuture<Void>, Long> earliestEndNanosByDeadline = new ConcurrentHashMap<>();
+    private final Set<RunningScan> runningScans = ConcurrentHashMap.newKeySet();
 
     private volatile long lastScanEndNanos = System.nanoTime();
     private volatile @Nullable InetAddress lastConnectedAddress;
@@ -110,11 +112,9 @@ public final class Daemon {
             if (failure instanceof ClosedChannelException && lastScanEndNanos - startNanos > 0) {
                 return;
             }
-            earliestEndNanosByDeadline.forEach((deadline, earliestEndNanos) -> {
-                if (System.nanoTime() - earliestEndNanos > 0) {
-                    deadline.complete(null);
-                }
-            });
+            runningScans.stream()
+                    .filter(scan -> System.nanoTime() - scan.earliestEndNanos() > 0)
+                    .forEach(scan -> scan.deadline().complete(null));
             throw failure;
         }
     }
@@ -123,13 +123,15 @@ public final class Daemon {
     String sendScanRequest(Body body, RequestEncoder encoder) throws IOException {
         CompletableFuture<Void> deadline = startDeadline(scanTimeout);
         long minTimeoutMillis = MIN_SCAN_TIMEOUT_MILLIS + body.getSizeBytes() / BODY_BYTES_PER_MILLISECOND;
-        earliestEndNanosByDeadline.put(deadline, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(minTimeoutMillis));
+        RunningScan scan =
+                new RunningScan(deadline, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(minTimeoutMillis));
+        runningScans.add(scan);
         try {
             String response = sendRequest(deadline, encoder);
             lastScanEndNanos = System.nanoTime();
             return response;
         } finally {
-            earliestEndNanosByDeadline.remove(deadline);
+            runningScans.remove(scan);
         }
     }
 

@@ -107,6 +107,8 @@ class EncryptedArchiveTest {
                 // The status depends on whether clamd has its RAR module.
                 assertThat(scanBytes(wrapper.apply(rarArchive))).matches("(Unscanned|Unverified) .* RAR\\)");
             }
+            assertThat(scanBytes("begin 644 a.rar\n'4F%R(1H'````\n`\nend\n".getBytes(UTF_8)))
+                    .isEqualTo("Unverified (clamd may skip files in encoded text)");
             assertThat(scanBytes(createZip(HexFormat.of().parseHex("28b52ffd2000010000"))))
                     .isEqualTo("Unscanned (clamd cannot unpack Zstandard)");
             assertThat(scanBytes(HexFormat.of()
