@@ -30,6 +30,12 @@ public final class DeliveryCredits {
     /** An operation takes one round trip, and may wait for the previous one. */
     private static final int OPERATION_ROUND_TRIP_COUNT = 2;
 
+    /** A longer gap between two ticks is a pause of this node, during which another may have been elected. */
+    private static final long MIN_PAUSE_NANOS = 1_000_000_000;
+
+    /** A node that resumes learns of its successor within this time. */
+    private static final long RESUMPTION_NANOS = 500_000_000;
+
     private final NodeEnvironment environment;
     private final EventLoop clock;
     private final Membership membership;
@@ -44,12 +50,16 @@ public final class DeliveryCredits {
     private volatile Map<Integer, CreditBalance> balancesByPartitionId = Map.of();
 
     private long writerCount;
+    private long lastTickNanos;
+    private long resumptionEndNanos;
 
     DeliveryCredits(NodeEnvironment environment, Membership membership, RaftGroups groups) {
         this.environment = environment;
         this.clock = environment.getEventLoop();
         this.membership = membership;
         this.groups = groups;
+        lastTickNanos = clock.getNanoTime();
+        resumptionEndNanos = lastTickNanos;
         gossip = new CreditGossip(clock, groups);
         countWriters(membership.getMap());
         membership.addMapListener(this::countWriters);
@@ -93,6 +103,12 @@ public final class DeliveryCredits {
     }
 
     void endTick() {
+        long nowNanos = clock.getNanoTime();
+        // A node whose every tick is late must still publish its limits.
+        if (nowNanos - lastTickNanos > MIN_PAUSE_NANOS && lastTickNanos - resumptionEndNanos >= 0) {
+            resumptionEndNanos = nowNanos + RESUMPTION_NANOS;
+        }
+        lastTickNanos = nowNanos;
         for (int partitionId : List.copyOf(queuesByPartitionId.keySet())) {
             if (!groups.isLocalLeader(partitionId)) {
                 Objects.requireNonNull(queuesByPartitionId.remove(partitionId)).close();
@@ -103,7 +119,6 @@ public final class DeliveryCredits {
                 publishRate(groupId);
             }
         }
-        long nowNanos = clock.getNanoTime();
         Map<Integer, CreditBalance> balances = new HashMap<>();
         gossip.listRates().forEach((partitionId, rate) -> {
             CreditBalance previous = balancesByPartitionId.get(partitionId);
@@ -120,6 +135,8 @@ public final class DeliveryCredits {
             CreditController controller = getProposalQueue(partitionId).controller;
             if (balancesByPartitionId.containsKey(partitionId)) {
                 controller.suspectBacklog(clock.getNanoTime());
+            } else if (lastTickNanos - resumptionEndNanos < 0) {
+                return;
             }
             long networkNanos =
                     OPERATION_ROUND_TRIP_COUNT * environment.getLoadMonitor().getRoundTripNanos();
