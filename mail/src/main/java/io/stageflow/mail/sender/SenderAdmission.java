@@ -231,7 +231,7 @@ public final class SenderAdmission {
                 long nowNanos = nanoClock.getAsLong();
                 boolean isSurging = isSurging(senderClass, senderKey, nowNanos);
                 messagePriority = isSurging ? SourceSession.EXCESS_PRIORITY : computeMessagePriority(senderClass);
-                double bonus = isSurging ? 0 : hasRequestedMessage ? OPEN_CONNECTION_BONUS : FIRST_MESSAGE_BONUS;
+                double bonus = isSurging ? 0 : getBonus();
                 Admission<I> admission = session.admitRequest(
                         declaredSizeBytes, senderClass == SenderClass.BLOCKED ? 0 : messagePriority + bonus);
                 hasRequestedMessage = true;
@@ -249,6 +249,21 @@ public final class SenderAdmission {
                 }
                 return admission;
             }
+        }
+
+        /**
+         * Returns the priority that the next message will probably have, or 0 if it is not worth a wait. Other senders
+         * than good ones come too far behind.
+         */
+        double getWaitingPriority() {
+            double priority = hasRequestedMessage ? messagePriority : connectionPriority;
+            return priority < applyFairShare(SenderClass.GOOD.priority, /* isOverShare= */ true)
+                    ? 0
+                    : priority + getBonus();
+        }
+
+        private double getBonus() {
+            return hasRequestedMessage ? OPEN_CONNECTION_BONUS : FIRST_MESSAGE_BONUS;
         }
 
         /** Returns the priority of the last message, without the bonus for its open connection. */

@@ -12,6 +12,7 @@ import io.stageflow.mail.net.IpRange;
 import io.stageflow.mail.net.ProxyProtocol;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.sender.SenderAdmission;
+import io.stageflow.mail.sender.WaitingMessages;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
@@ -36,6 +37,7 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
     private final EventLoop eventLoop;
     private final SessionContext context;
     private final SenderAdmission admission;
+    private final WaitingMessages waitingMessages;
     private final Set<SmtpConnection> connections = new HashSet<>();
     private final Future<?> timeoutCheck;
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -46,6 +48,9 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
         this.eventLoop = eventLoop;
         this.context = context;
         this.admission = admission;
+        this.waitingMessages = new WaitingMessages(context.source(), System::nanoTime, (delayNanos, task) -> {
+            var _ = eventLoop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+        });
         this.timeoutCheck = eventLoop.scheduleWithFixedDelay(
                 () -> List.copyOf(connections).forEach(SmtpConnection::checkTimeouts), 1, 1, TimeUnit.SECONDS);
     }
@@ -162,7 +167,8 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
             InetAddress clientAddress,
             SenderAdmission.Permit permit,
             SourceSession<Envelope> sourceSession) {
-        SmtpConnection connection = new SmtpConnection(context, channel, clientAddress, permit, sourceSession);
+        SmtpConnection connection =
+                new SmtpConnection(context, channel, clientAddress, permit, sourceSession, waitingMessages);
         connections.add(connection);
         channel.pipeline().addLast("smtp", connection);
         channel.closeFuture().addListener(_ -> {

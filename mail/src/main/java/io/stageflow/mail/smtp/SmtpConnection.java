@@ -15,6 +15,7 @@ import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.util.HalfClosure;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.sender.SenderAdmission;
+import io.stageflow.mail.sender.WaitingMessages;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.concurrent.CompletableFuture;
@@ -69,11 +70,12 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
             Channel channel,
             InetAddress clientAddress,
             SenderAdmission.Permit permit,
-            SourceSession<Envelope> sourceSession) {
+            SourceSession<Envelope> sourceSession,
+            WaitingMessages waitingMessages) {
         this.context = context;
         this.channel = channel;
         this.permit = permit;
-        this.session = new SmtpSession(context, this, clientAddress, permit, sourceSession);
+        this.session = new SmtpSession(context, this, clientAddress, permit, sourceSession, waitingMessages);
     }
 
     @Override

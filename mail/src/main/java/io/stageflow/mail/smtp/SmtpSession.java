@@ -12,9 +12,11 @@ import io.stageflow.mail.events.MailEvent;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.ScannerFindings;
 import io.stageflow.mail.sender.SenderAdmission;
+import io.stageflow.mail.sender.WaitingMessages;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ final class SmtpSession {
     private final InetAddress clientAddress;
     private final SenderAdmission.Permit permit;
     private final SourceSession<Envelope> sourceSession;
+    private final WaitingMessages waitingMessages;
     private Command.@Nullable Hello hello;
     private @Nullable MailTransaction transaction;
     private @Nullable DataDecoder dataDecoder;
@@ -58,12 +61,14 @@ final class SmtpSession {
             SmtpConnection connection,
             InetAddress clientAddress,
             SenderAdmission.Permit permit,
-            SourceSession<Envelope> sourceSession) {
+            SourceSession<Envelope> sourceSession,
+            WaitingMessages waitingMessages) {
         this.context = context;
         this.connection = connection;
         this.clientAddress = clientAddress;
         this.permit = permit;
         this.sourceSession = sourceSession;
+        this.waitingMessages = waitingMessages;
     }
 
     /** Handles one command or one run of content. Returns false if that needs more input. */
@@ -75,6 +80,7 @@ final class SmtpSession {
     }
 
     void closeSession() {
+        waitingMessages.cancelWait(permit);
         sourceSession.setRequestExpected(false);
         abortTransaction();
     }
@@ -128,17 +134,7 @@ final class SmtpSession {
 
     private void executeCommand(Command command) {
         switch (command) {
-            case Command.Mail mail -> {
-                if (transaction == null) {
-                    countRefusedMessage();
-                    reversePath = mail.reversePath();
-                }
-                Reply reply = openTransaction(mail);
-                if (transaction == null) {
-                    recordRefusal(reply, List.of());
-                }
-                replyOrShedConnection(reply, reply == Reply.OVERLOADED && permit.countOverloadRefusal());
-            }
+            case Command.Mail mail -> executeMail(mail);
             case Command.Recipient(String address) -> addRecipient(address);
             case Command.Keyword keyword -> executeKeyword(keyword);
             case Command.Hello greeting -> greetClient(greeting);
@@ -147,6 +143,23 @@ final class SmtpSession {
             case Command.Answered(Reply reply) when reply == Reply.BDAT_SYNTAX -> connection.closeWithReply(reply);
             case Command.Answered(Reply reply) -> connection.sendReply(reply);
         }
+    }
+
+    private void executeMail(Command.Mail mail) {
+        if (transaction == null) {
+            countRefusedMessage();
+            reversePath = mail.reversePath();
+        }
+        CompletableFuture<Reply> result = new CompletableFuture<>();
+        waitingMessages.awaitTurn(permit, () -> result.completeAsync(() -> openTransaction(mail), Runnable::run));
+        connection.awaitResult(result, this::sendMailReply, result::join);
+    }
+
+    private void sendMailReply(Reply reply) {
+        if (transaction == null) {
+            recordRefusal(reply, List.of());
+        }
+        replyOrShedConnection(reply, reply == Reply.OVERLOADED && permit.countOverloadRefusal());
     }
 
     private void replyOrShedConnection(Reply reply, boolean isShed) {

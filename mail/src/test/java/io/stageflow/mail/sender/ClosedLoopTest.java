@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Admission, sender priority, linger and deferral together, on a {@link MailCluster}. */
 class ClosedLoopTest {
@@ -162,15 +163,16 @@ class ClosedLoopTest {
         assertHoldsGoodputInASurge(MailCluster.createWithIndexOnWorkers(6, Mechanism.DEFERRAL));
     }
 
-    @Test
-    @ExpectedFailure(issue = "KB23", message = "goodput in the surge")
-    void holdsGoodputInASurgeWith200MillisecondsOfDelayOnEveryLink() {
+    @ParameterizedTest
+    @ValueSource(ints = {200, 400})
+    void holdsGoodputInASurgeWithDelayOnEveryLink(int delayMillis) {
         MailCluster cluster = MailCluster.createWithIndexOnWorkers(6);
         // A frame has the delays of its sender and of its receiver.
         cluster.machines
                 .listMachines()
-                .forEach(machine ->
-                        cluster.machines.getNetwork().setNodeDelay(machine.getNodeId(), Duration.ofMillis(100)));
+                .forEach(machine -> cluster.machines
+                        .getNetwork()
+                        .setNodeDelay(machine.getNodeId(), Duration.ofMillis(delayMillis / 2)));
         assertHoldsGoodputInASurge(cluster);
     }
 

@@ -35,7 +35,11 @@ final class MailCluster {
     private static final double INDEX_SHARE = 0.3;
 
     record Node(
-            NodeEnvironment environment, Source<Integer> source, SenderRegistry registry, SenderAdmission admission) {}
+            NodeEnvironment environment,
+            Source<Integer> source,
+            SenderRegistry registry,
+            SenderAdmission admission,
+            WaitingMessages waitingMessages) {}
 
     final SimulatedCluster<Node> machines;
     final Simulation simulation;
@@ -84,7 +88,11 @@ final class MailCluster {
                 environment,
                 node.getSource(),
                 registry,
-                new SenderAdmission(registry, node.getSource(), 4096, environment.getEventLoop()::getNanoTime));
+                new SenderAdmission(registry, node.getSource(), 4096, environment.getEventLoop()::getNanoTime),
+                new WaitingMessages(
+                        node.getSource(),
+                        environment.getEventLoop()::getNanoTime,
+                        environment.getEventLoop()::schedule));
     }
 
     private static Graph<Integer> createGraph(NodeEnvironment environment, boolean isIndexBlocking) {

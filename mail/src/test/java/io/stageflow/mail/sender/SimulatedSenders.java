@@ -153,6 +153,10 @@ final class SimulatedSenders {
         }
 
         private void requestMessage(SenderAdmission.Permit granted) {
+            node.waitingMessages().awaitTurn(granted, () -> admitMessage(granted));
+        }
+
+        private void admitMessage(SenderAdmission.Permit granted) {
             String key = isFlood ? "flooded" : "user" + random.nextInt(100_000);
             if (!(granted.admitMessage(session, 0) instanceof Admission.Admitted<Integer>(var upload))) {
                 refuseMessage(granted.countOverloadRefusal());

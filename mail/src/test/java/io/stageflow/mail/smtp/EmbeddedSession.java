@@ -10,15 +10,19 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEventLog;
+import io.stageflow.mail.net.IpRange;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.sender.SenderAdmission;
 import io.stageflow.mail.sender.SenderRegistry;
+import io.stageflow.mail.sender.WaitingMessages;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
 /** One connection after EHLO, without a socket or a thread. */
 final class EmbeddedSession implements AutoCloseable {
@@ -30,9 +34,17 @@ final class EmbeddedSession implements AutoCloseable {
     final SmtpConnection connection;
     String lastReplyLine = "";
 
+    /** The polls of {@link WaitingMessages}. */
+    final Queue<Runnable> timers = new ArrayDeque<>();
+
     EmbeddedSession(UserDirectory directory) {
+        this(directory, List.of());
+    }
+
+    /** The client's address for admission is {@code ::1}. */
+    EmbeddedSession(UserDirectory directory, List<IpRange> trustedRelays) {
         permit = (SenderAdmission.Permit) new SenderAdmission(
-                        new SenderRegistry(List.of(), InstantSource.system()), runtime.getSource(), 100, () -> 0)
+                        new SenderRegistry(trustedRelays, InstantSource.system()), runtime.getSource(), 100, () -> 0)
                 .admitConnection(0, 1);
         SessionContext context = SessionContext.createContext(
                 SmtpFixture.createSettings(SmtpFixture.SETTINGS.listenAddress(), MAX_MESSAGE_SIZE_BYTES),
@@ -46,7 +58,8 @@ final class EmbeddedSession implements AutoCloseable {
                 channel,
                 InetAddress.ofLiteral("192.0.2.7"),
                 permit,
-                context.source().openSession());
+                context.source().openSession(),
+                new WaitingMessages(context.source(), () -> 0, (_, task) -> timers.add(task)));
         channel.pipeline().addLast(connection);
         assertThat(sendText("EHLO client.test\r\n")).containsExactly(220, 250);
     }

@@ -11,6 +11,7 @@ import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.core.testing.InMemorySource;
+import io.stageflow.mail.net.IpRange;
 import io.stageflow.mail.proto.Envelope;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -203,6 +204,22 @@ class SmtpSessionTest {
                 354,
                 250);
         assertThat(session.runtime.listRequests().getFirst().keys()).containsExactly("user1@example.test");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsThePipelinedCommandsOfATrustedSenderUntilThereIsRoom(boolean disconnects) {
+        try (EmbeddedSession relay = new EmbeddedSession(SmtpFixture.DIRECTORY, List.of(IpRange.parseRange("::1")))) {
+            relay.runtime.getSource().setLoad(4);
+            assertThat(relay.sendText(ENVELOPE)).isEmpty();
+            if (disconnects) {
+                relay.channel.close();
+            }
+            relay.runtime.getSource().setLoad(0);
+            relay.timers.remove().run();
+            assertThat(relay.readCodes()).isEqualTo(disconnects ? List.of() : List.of(250, 250, 354));
+            assertThat(relay.runtime.getSource().getOpenUploadCount()).isEqualTo(disconnects ? 0 : 1);
+        }
     }
 
     @Test
