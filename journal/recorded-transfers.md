@@ -32,7 +32,9 @@ Each command ran twice: without and with a session that polled `STATUS` of the t
 | This change | 5 | 0 | 0 and 32,768 |
 
 The first `STATUS` after a kill took 0.05 to 0.61 s. Without a kill, b4d3e84c took 0.8 to 0.95 s. The first version took 1.6 and 1.8 s for COPY and MOVE, and 0.9 s for RENAME: it read all messages to collect
-their keywords. That pass now runs only with a quota or near the keyword limit. TRANSFER_FIGURES
+their keywords. That pass now runs only with a quota or near the keyword limit.
+In three alternating runs of six commands each, b4d3e84c then took 0.77 to 1.72 s and the new build 0.35 to 2.72 s. The cores were shared and the build had other changes, so this shows
+no gain, only no large cost. A repetition of the kills left no partial result, and a history with four single writers and four kills passed.
 
 ## Cost and limits
 
