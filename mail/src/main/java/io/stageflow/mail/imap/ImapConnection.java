@@ -1,7 +1,5 @@
 package io.stageflow.mail.imap;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -279,11 +277,12 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     void writeLine(String line) throws IOException {
-        writeText(line + "\r\n");
+        writeText(line);
+        writeText("\r\n");
     }
 
     void writeText(String text) throws IOException {
-        writeBytes(text.getBytes(ISO_8859_1));
+        writer.writeText(text);
     }
 
     void writeBytes(byte[] bytes) throws IOException {

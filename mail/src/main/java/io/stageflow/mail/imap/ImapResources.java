@@ -6,6 +6,7 @@ import io.stageflow.mail.net.IpRange;
 import java.net.InetAddress;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
@@ -21,7 +22,7 @@ public final class ImapResources {
     private static final int BASE_MEMORY_BYTES = 640 * 1024;
 
     /** Every running command holds content memory, so this also bounds an account's share of the CPU. */
-    private static final int MAX_ACCOUNT_MEMORY_BYTES = 8 << 20;
+    static final int MAX_ACCOUNT_MEMORY_BYTES = 8 << 20;
 
     final FairShareLimiter<String> connections;
     final FairShareLimiter<String> contentMemory;
@@ -29,6 +30,8 @@ public final class ImapResources {
     final FairShareLimiter<String> viewMemory;
     final Set<ViewLease> leasesWithSearchCache = ConcurrentHashMap.newKeySet();
     final FetchCache fetchCache;
+    final Semaphore largeSortPermit = new Semaphore(1, /* fair= */ true);
+    final long maxSortBytes;
     final ReaderAdmission admission;
     final LongSupplier nanoClock;
     private final long viewMemoryBytes;
@@ -48,7 +51,8 @@ public final class ImapResources {
         admission = new ReaderAdmission(maxConnectionCount, coreLimit, nanoClock, metrics);
         connections =
                 new FairShareLimiter<>(maxConnectionCount, BASE_CONNECTION_COUNT, Math.ceilDiv(maxConnectionCount, 2));
-        long cacheBytes = memoryBytes / 24;
+        long cacheBytes = memoryBytes / 8;
+        maxSortBytes = Math.max(MAX_ACCOUNT_MEMORY_BYTES, memoryBytes / 2);
         fetchCache = new FetchCache(cacheBytes);
         viewMemoryBytes = memoryBytes / 8;
         viewMemory = new FairShareLimiter<>(viewMemoryBytes, BASE_MEMORY_BYTES, getMaxViewBytes());

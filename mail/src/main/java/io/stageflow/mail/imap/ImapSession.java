@@ -29,7 +29,7 @@ final class ImapSession implements Runnable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ImapSession.class);
     private static final String CAPABILITIES =
-            "IMAP4rev1 LITERAL+ SASL-IR ID IDLE NAMESPACE CHILDREN SPECIAL-USE UIDPLUS MOVE UNSELECT UNAUTHENTICATE QUOTA STATUS=SIZE ENABLE ESEARCH LIST-EXTENDED LIST-STATUS";
+            "IMAP4rev1 LITERAL+ SASL-IR ID IDLE NAMESPACE CHILDREN SPECIAL-USE UIDPLUS MOVE UNSELECT UNAUTHENTICATE QUOTA STATUS=SIZE ENABLE ESEARCH LIST-EXTENDED LIST-STATUS SORT THREAD=REFERENCES";
 
     static final String OVERLOAD_TEXT = "[UNAVAILABLE] The server is overloaded; try again later";
 
@@ -250,7 +250,7 @@ final class ImapSession implements Runnable {
             case "UID" -> {
                 return runMessageCommand(reader.readKeyword(), true, reader);
             }
-            case "FETCH", "SEARCH", "STORE", "COPY", "MOVE", "EXPUNGE" -> {
+            case "FETCH", "SEARCH", "SORT", "THREAD", "STORE", "COPY", "MOVE", "EXPUNGE" -> {
                 return runMessageCommand(name, false, reader);
             }
             default -> {
@@ -322,6 +322,8 @@ final class ImapSession implements Runnable {
             throws IOException {
         switch (name) {
             case "SEARCH" -> new SearchCommand(context, connection, folder, reader).writeResult(usesUids);
+            case "SORT" -> new SortCommand(context, connection, folder, reader, usesUids).writeSortedMessages();
+            case "THREAD" -> new SortCommand(context, connection, folder, reader, usesUids).writeThreads();
             case "FETCH" -> {
                 String responseCode = new FetchCommand(context.runtime().getBodyReader(), connection, folder)
                         .fetchMessages(reader, usesUids);

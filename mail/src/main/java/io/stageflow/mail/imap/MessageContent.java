@@ -134,6 +134,17 @@ final class MessageContent {
         return header;
     }
 
+    /** Returns the excerpt, or a start of the body that has the header or one chunk of it. */
+    byte[] readHeaderBytes() throws IOException {
+        if (hasExcerpt()) {
+            return message.getHeaderExcerpt().toByteArray();
+        }
+        var _ = readHeader();
+        return leadingBytes.length > 0
+                ? leadingBytes
+                : Objects.requireNonNull(readChunk(0, false).join().getBytesIfInMemory());
+    }
+
     private Structure readHeader() throws IOException {
         leadingBytes = Objects.requireNonNull(
                 TimeSlice.awaitResult(readChunk(0, false)).getPrefixIfInMemory(0));

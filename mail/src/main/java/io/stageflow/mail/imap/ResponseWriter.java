@@ -1,5 +1,7 @@
 package io.stageflow.mail.imap;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -19,6 +21,7 @@ import java.util.function.Consumer;
  */
 final class ResponseWriter {
     private static final int SLICE_SIZE_BYTES = 32 * 1024;
+    private static final int YIELD_INTERVAL_BYTES = 2048;
     private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(2);
 
     /** After this much content, a session passes its memory to one that waits. */
@@ -49,6 +52,19 @@ final class ResponseWriter {
             awaitWrite(offerBytes(bytes), onContention);
         }
         TimeSlice.yieldIfExpired();
+    }
+
+    /** Takes one character per byte. A response has many short texts, so most of them skip the time slice's clock. */
+    void writeText(String text) throws IOException {
+        int previousLength = output.readableBytes();
+        if (previousLength + text.length() >= SLICE_SIZE_BYTES) {
+            writeBuffer(ByteBuffer.wrap(text.getBytes(ISO_8859_1)));
+            return;
+        }
+        output.writeBytes(text.getBytes(ISO_8859_1));
+        if (previousLength / YIELD_INTERVAL_BYTES != output.readableBytes() / YIELD_INTERVAL_BYTES) {
+            TimeSlice.yieldIfExpired();
+        }
     }
 
     void writeRange(long start, long end, ImapConnection.RangeReader reader) throws IOException {

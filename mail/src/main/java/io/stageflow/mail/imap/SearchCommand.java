@@ -78,12 +78,27 @@ final class SearchCommand {
     void writeResult(boolean usesUids) throws IOException {
         SearchResponse response = new SearchResponse(connection, folder, usesUids, SearchResponse.readOptions(reader));
         if (reader.acceptKeyword("CHARSET")) {
-            try {
-                charset = Charset.forName(reader.readString());
-            } catch (IllegalArgumentException _) {
-                throw ImapException.createNo("[BADCHARSET (UTF-8 US-ASCII)] The charset is unknown");
-            }
+            readCharset();
         }
+        SequenceSet matches = findMatches();
+        response.writeMatches(reader.getTag(), matches, comparesModSequences);
+    }
+
+    /** Runs the search with which SORT and THREAD end. */
+    SequenceSet findMatchesAfterCharset() throws IOException {
+        readCharset();
+        return findMatches();
+    }
+
+    private void readCharset() throws IOException {
+        try {
+            charset = Charset.forName(reader.readString());
+        } catch (IllegalArgumentException _) {
+            throw ImapException.createNo("[BADCHARSET (UTF-8 US-ASCII)] The charset is unknown");
+        }
+    }
+
+    private SequenceSet findMatches() throws IOException {
         Key key = readConjunction('\n');
         // The result includes every message that was delivered before the command (I8).
         if (!prefetchFirstCondition()) {
@@ -111,7 +126,7 @@ final class SearchCommand {
         if (!sequencesWithoutBody.isEmpty()) {
             reportLostBodies(filters);
         }
-        response.writeMatches(reader.getTag(), matches, comparesModSequences);
+        return matches;
     }
 
     /**

@@ -13,6 +13,9 @@ import org.apache.lucene.util.packed.PackedLongValues;
  * UIDs.
  */
 final class UidView {
+    /** Messages with consecutive UIDs. */
+    private record Run(long firstUid, long firstNumber, long length) {}
+
     private final PackedLongValues firstUids;
     /** The message sequence number of each element of {@code firstUids}, and then the one after the last message. */
     private final PackedLongValues firstNumbers;
@@ -21,6 +24,9 @@ final class UidView {
 
     /** What a stored UID exceeds the client's by. */
     private final long uidBase;
+
+    /** The next lookup is usually in the run of the last one. */
+    private Run lastRun = new Run(0, 0, 0);
 
     UidView(SequenceSet uids, long uidBase) {
         this.uidBase = uidBase;
@@ -51,7 +57,11 @@ final class UidView {
     }
 
     long findNumber(long uid) {
-        return translateValue(uid, firstUids, firstNumbers);
+        Run run = lastRun;
+        if (uid < run.firstUid() || uid - run.firstUid() >= run.length()) {
+            run = loadRun(findRangeIndex(uid, firstUids));
+        }
+        return run.firstNumber() + uid - run.firstUid();
     }
 
     /**
@@ -149,7 +159,11 @@ final class UidView {
     }
 
     private long findUid(long number) {
-        return translateValue(number, firstNumbers, firstUids);
+        Run run = lastRun;
+        if (number < run.firstNumber() || number - run.firstNumber() >= run.length()) {
+            run = loadRun(findRangeIndex(number, firstNumbers));
+        }
+        return run.firstUid() + number - run.firstNumber();
     }
 
     private static long parsePositive(String text) {
@@ -160,9 +174,11 @@ final class UidView {
         return number;
     }
 
-    private static long translateValue(long value, PackedLongValues sourceStarts, PackedLongValues targetStarts) {
-        long index = findRangeIndex(value, sourceStarts);
-        return targetStarts.get(index) + value - sourceStarts.get(index);
+    private Run loadRun(long index) {
+        long firstNumber = firstNumbers.get(index);
+        Run run = new Run(firstUids.get(index), firstNumber, firstNumbers.get(index + 1) - firstNumber);
+        lastRun = run;
+        return run;
     }
 
     /** Returns the index of the last of {@code starts} that is at most {@code value}, or 0 if there is none. */
