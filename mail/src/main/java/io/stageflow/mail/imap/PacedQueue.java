@@ -12,13 +12,13 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits new sessions or commands at the recent rate of admissions times the readers' headroom. The headroom is a
+ * Admits new sessions or commands at the recent rate of their starts times the readers' headroom. The headroom is a
  * proportional term and the recent rate its integral, so the rate settles where the headroom is 1. An owner's second
  * and further waiting requests form a class of their own, so one owner leaves half of the rate to the others.
  * Thread-safe.
  */
 final class PacedQueue {
-    /** The time constant of the recent rate. It exceeds the time until an admitted session causes its load. */
+    /** The time constant of the recent rate. */
     private static final double SMOOTHING_SECONDS = 1;
 
     private static final double BURST_SECONDS = 0.25;
@@ -60,7 +60,7 @@ final class PacedQueue {
     synchronized CompletableFuture<Boolean> admitRequest(String owner, ScheduledExecutorService scheduler) {
         refillTokens();
         if (requests.isEmpty() && tokenCount >= 1) {
-            takeToken();
+            tokenCount--;
             return CompletableFuture.completedFuture(true);
         }
         boolean isFirst = waitingOwners.add(owner);
@@ -72,6 +72,20 @@ final class PacedQueue {
             request.result().complete(false);
         }
         return request.result();
+    }
+
+    /**
+     * Counts an admitted request whose load begins now. A rate that counted it earlier would meet the headroom of an
+     * earlier rate, and oscillate.
+     */
+    synchronized void recordStart() {
+        refillTokens();
+        recentPerSecond += 1 / SMOOTHING_SECONDS;
+    }
+
+    /** Returns how long the waiting requests take at the present rate. */
+    synchronized double estimateWaitSeconds() {
+        return requests.isEmpty() ? 0 : requests.getRequestCount() / allowedPerSecond;
     }
 
     synchronized int getWaitingCount() {
@@ -101,7 +115,7 @@ final class PacedQueue {
         isTimerSet = false;
         refillTokens();
         for (Request request; tokenCount >= 1 && (request = requests.pollRequest(lastRefillNanos)) != null; ) {
-            takeToken();
+            tokenCount--;
             requests.chargeCost(request.className(), 1);
             request.result().complete(true);
         }
@@ -116,10 +130,5 @@ final class PacedQueue {
         double minRate = minPerSecond.getAsDouble();
         allowedPerSecond = Math.max(minRate, Math.max(minRate, recentPerSecond) * headroom.getAsDouble());
         tokenCount = Math.min(tokenCount + allowedPerSecond * elapsedSeconds, 1 + allowedPerSecond * BURST_SECONDS);
-    }
-
-    private void takeToken() {
-        tokenCount--;
-        recentPerSecond += 1 / SMOOTHING_SECONDS;
     }
 }

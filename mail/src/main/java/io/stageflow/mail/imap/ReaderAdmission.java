@@ -41,7 +41,7 @@ final class ReaderAdmission {
                 Math.ceilDiv(maxConnectionCount, 2),
                 FairLifoQueue.BURST_WAIT,
                 () -> MIN_SESSIONS_PER_CORE_SECOND * coreLimit.getAsDouble(),
-                () -> load.computeHeadroom(SESSION_DELAY_NANOS, /* workRatio= */ 1),
+                this::computeSessionHeadroom,
                 nanoClock);
         // A connection has one command at a time, so the limit of connections bounds this queue, and a wait slows its
         // client down. Newest first would instead fail the commands of a few sessions.
@@ -53,6 +53,11 @@ final class ReaderAdmission {
                 nanoClock);
         registerMetrics("session", sessions, metrics);
         registerMetrics("command", commands, metrics);
+    }
+
+    /** Commands that wait are work of admitted sessions that the load does not show yet. */
+    private double computeSessionHeadroom() {
+        return load.computeHeadroom(SESSION_DELAY_NANOS, /* workRatio= */ 1) / (1 + commands.estimateWaitSeconds());
     }
 
     private static void registerMetrics(String kind, PacedQueue queue, Metrics metrics) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.stageflow.core.metrics.Metrics;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,7 +123,6 @@ class ReaderAdmissionTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "IL2", message = "mean wait of a command")
     void slowLoginsDoNotHideAPeak() {
         coreLimit = 0.25;
         foreignDelayMillis = 50;
@@ -181,6 +179,7 @@ class ReaderAdmissionTest {
     }
 
     private void admitSessionCommands() {
+        admission.sessions.recordStart();
         for (int index = 0; index < COMMANDS_PER_SESSION; index++) {
             admitRequest(admission.commands, this::runCommand);
         }
@@ -212,6 +211,7 @@ class ReaderAdmissionTest {
     }
 
     private void runCommand() {
+        admission.commands.recordStart();
         for (int index = 0; index < OPERATIONS_PER_COMMAND; index++) {
             admission.load.recordOperation();
         }
