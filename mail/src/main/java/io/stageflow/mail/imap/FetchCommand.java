@@ -65,6 +65,7 @@ final class FetchCommand {
     private boolean readsBodies;
     private boolean readsOnlyHeaders;
     private boolean readsExcerpts;
+    private boolean readsOnlyBodyStructures;
     private boolean setsSeen;
     private long lostCount;
     private long unreadableCount;
@@ -170,6 +171,8 @@ final class FetchCommand {
         readsBodies = readsStructures || !sections.isEmpty() || itemNames.contains("ENVELOPE");
         readsOnlyHeaders = !readsStructures && sections.stream().allMatch(BodySection::isInMessageHeader);
         readsExcerpts = readsBodies && !readsStructures && sections.stream().allMatch(BodySection::isInHeaderExcerpt);
+        readsOnlyBodyStructures =
+                readsStructures && sections.isEmpty() && !itemNames.contains("BODY") && !itemNames.contains("ENVELOPE");
     }
 
     private String readItem(CommandReader reader) throws IOException {
@@ -266,6 +269,9 @@ final class FetchCommand {
         long windowBytes = 0;
         for (StoredMessage message : reply.getMessagesList()) {
             MessageContent content = new MessageContent(message, readsOnlyHeaders, bodyReader, cache);
+            if (readsOnlyBodyStructures) {
+                content.findFormattedStructure();
+            }
             long bufferBytes = readsBodies ? content.estimateBufferBytes() : 0;
             if (windowBytes + bufferBytes > WINDOW_BYTES) {
                 writtenCount += writeWindow(reply.getState(), windowBytes, readsBodies);
@@ -295,6 +301,9 @@ final class FetchCommand {
 
     /** Returns null if the message was expunged and reclaimed meanwhile, or if its body is lost. */
     private @Nullable Response prepareResponse(MessageContent content, boolean readsBody) throws IOException {
+        if (content.formattedStructure != null) {
+            return new Response(null, List.of());
+        }
         try {
             if (readsBody) {
                 TimeSlice.awaitResult(content.openBody());
@@ -352,7 +361,11 @@ final class FetchCommand {
         String separator = "* " + folder.view.findNumber(content.message.getUid()) + " FETCH (";
         for (String name : itemNames) {
             connection.writeText(separator + name + " ");
-            writeItem(name, state, message, response);
+            if (name.equals("BODYSTRUCTURE")) {
+                writeBodyStructure(content, response);
+            } else {
+                writeItem(name, state, message, response);
+            }
             separator = " ";
         }
         try {
@@ -372,6 +385,18 @@ final class FetchCommand {
         connection.writeLine(")");
         if (becomesSeen) {
             sentUnseenMessages.add(content.message);
+        }
+    }
+
+    private void writeBodyStructure(MessageContent content, Response response) throws IOException {
+        if (content.formattedStructure != null) {
+            connection.writeText(content.formattedStructure);
+            return;
+        }
+        String text =
+                StructureFormatter.writeItem("BODYSTRUCTURE", Objects.requireNonNull(response.message()), connection);
+        if (text != null && readsOnlyBodyStructures) {
+            content.cacheFormattedStructure(text);
         }
     }
 

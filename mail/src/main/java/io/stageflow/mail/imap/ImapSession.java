@@ -53,6 +53,7 @@ final class ImapSession implements Runnable {
     private @Nullable SelectedFolder selected;
     private String selectedName = "";
     private @Nullable IOException selectionFailure;
+    private boolean hasLoggedIn;
     private boolean isLoggedOut;
 
     ImapSession(ImapContext context, ImapConnection connection) {
@@ -186,6 +187,9 @@ final class ImapSession implements Runnable {
             }
             return false;
         }
+        if (login != null) {
+            admission.commands.recordStart();
+        }
         admission.load.recordOperation();
         return true;
     }
@@ -219,6 +223,10 @@ final class ImapSession implements Runnable {
                     throw ImapException.createBad("The session is already authenticated");
                 }
                 login = new LoginCommand(context, connection).authenticateUser(name, reader);
+                if (!hasLoggedIn) {
+                    hasLoggedIn = true;
+                    connection.resources.admission.sessions.recordStart();
+                }
                 return "CAPABILITY " + listCapabilities();
             }
             case "UNAUTHENTICATE" -> {

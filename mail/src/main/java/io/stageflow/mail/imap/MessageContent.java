@@ -53,6 +53,10 @@ final class MessageContent {
     private @Nullable Structure header;
     private @Nullable Structure structure;
 
+    /** If not null, the command needs nothing else of the body. */
+    @Nullable
+    String formattedStructure;
+
     MessageContent(StoredMessage message, boolean readsOnlyHeader, BodyReader bodyReader, FetchCache cache) {
         this.omitsAttachments = readsOnlyHeader
                 && message.getAttachmentOffsetsCount() > 0
@@ -76,7 +80,7 @@ final class MessageContent {
 
     /** Returns the memory that reading the body needs. */
     long estimateBufferBytes() {
-        return Math.min(2 * getEnd(), MAX_BUFFER_BYTES);
+        return formattedStructure != null ? formattedStructure.length() : Math.min(2 * getEnd(), MAX_BUFFER_BYTES);
     }
 
     /** Starts the reads of {@code contents} together, so that they share requests. */
@@ -85,7 +89,7 @@ final class MessageContent {
         for (MessageContent content : contents) {
             if (content.hasExcerpt() || content.omitsAttachments) {
                 var _ = content.openBody();
-            } else {
+            } else if (content.formattedStructure == null) {
                 wholeContents.add(content);
             }
         }
@@ -168,6 +172,15 @@ final class MessageContent {
             }
         }
         return structure;
+    }
+
+    /** Takes the value of BODYSTRUCTURE from the node's cache, if that has it. */
+    void findFormattedStructure() {
+        formattedStructure = cache.formattedStructures.getIfPresent(getReference());
+    }
+
+    void cacheFormattedStructure(String text) {
+        cache.formattedStructures.put(getReference(), text);
     }
 
     /** Visits the header fields in {@code [start, end)} until {@code visitor} returns false. */

@@ -90,6 +90,11 @@ final class SearchCommand {
         return findMatches();
     }
 
+    /** Whether the search had the key MODSEQ. */
+    boolean comparesModSequences() {
+        return comparesModSequences;
+    }
+
     private void readCharset() throws IOException {
         try {
             charset = Charset.forName(reader.readString());

@@ -33,6 +33,7 @@ final class SortCommand {
     private final CommandReader reader;
     private final boolean usesUids;
     private LongList uidsByRow = LongList.of();
+    private long maxModSequence;
 
     SortCommand(
             ImapContext context,
@@ -62,7 +63,7 @@ final class SortCommand {
         for (int row : rows) {
             connection.writeText(" " + getNumber(row));
         }
-        connection.writeLine("");
+        connection.writeLine(maxModSequence == 0 ? "" : " (MODSEQ " + maxModSequence + ")"); // RFC 7162 3.1.9.
     }
 
     void writeThreads() throws IOException {
@@ -100,7 +101,11 @@ final class SortCommand {
     /** Runs the search that ends the command, and passes the columns of its matches to {@code algorithm}. */
     private <T> T orderMatches(Set<SortKey> keys, int bytesPerRow, Function<Function<SortKey, KeyColumn>, T> algorithm)
             throws IOException {
-        SequenceSet matches = new SearchCommand(context, connection, folder, reader).findMatchesAfterCharset();
+        SearchCommand search = new SearchCommand(context, connection, folder, reader);
+        SequenceSet matches = search.findMatchesAfterCharset();
+        if (search.comparesModSequences()) {
+            maxModSequence = FlagFetch.readMaxModSequence(connection, folder, folder.view.findNumbers(matches));
+        }
         long rowCount = SequenceSets.countSequences(matches);
         long fixedBytes = READER_BYTES + rowCount * bytesPerRow;
         try (SortMemory memory = new SortMemory(connection)) {

@@ -18,20 +18,24 @@ final class StructureFormatter {
 
     private final ImapConnection connection;
     private final StringBuilder piece = new StringBuilder(512);
+    private boolean hasWrittenPiece;
 
     private StructureFormatter(ImapConnection connection) {
         this.connection = connection;
     }
 
-    /** Writes the value of the FETCH item {@code itemName}. */
-    static void writeItem(String itemName, MimeEntity message, ImapConnection connection) throws IOException {
+    /** Writes the value of the FETCH item {@code itemName}, and returns it if it fits one piece. */
+    static @Nullable String writeItem(String itemName, MimeEntity message, ImapConnection connection)
+            throws IOException {
         StructureFormatter formatter = new StructureFormatter(connection);
         if (itemName.equals("ENVELOPE")) {
             formatter.appendEnvelope(message);
         } else {
             formatter.appendBody(message, itemName.equals("BODYSTRUCTURE"));
         }
-        formatter.writePiece();
+        boolean isWhole = !formatter.hasWrittenPiece;
+        String lastPiece = formatter.writePiece();
+        return isWhole ? lastPiece : null;
     }
 
     private void appendEnvelope(MimeEntity message) throws IOException {
@@ -143,13 +147,16 @@ final class StructureFormatter {
 
     private void appendString(String separator, @Nullable String value) throws IOException {
         if (piece.append(separator).append(formatString(value)).length() >= PIECE_LENGTH) {
-            writePiece();
+            var _ = writePiece();
         }
     }
 
-    private void writePiece() throws IOException {
-        connection.writeText(piece.toString());
+    private String writePiece() throws IOException {
+        String text = piece.toString();
+        connection.writeText(text);
         piece.setLength(0);
+        hasWrittenPiece = true;
+        return text;
     }
 
     private static ParameterizedValue parseField(MimeEntity entity, String name) {

@@ -129,6 +129,12 @@ class SortCommandTest {
     }
 
     @Test
+    void keyModSeqAddsTheGreatestModSequence() throws IOException {
+        fixture.deliverMessage("\n");
+        assertThat(runCommand("SORT (SIZE) UTF-8 MODSEQ 1")).matches("\\* SORT 1 \\(MODSEQ \\d+\\)");
+    }
+
+    @Test
     void emptyResultsAndInvalidArguments() throws IOException {
         assertThat(runCommand("SORT (DATE) UTF-8 ALL")).isEqualTo("* SORT");
         assertThat(runCommand("THREAD REFERENCES UTF-8 ALL")).isEqualTo("* THREAD");
