@@ -58,6 +58,15 @@ class FetchTest {
     }
 
     @Test
+    void cachedBodyStructureEqualsTheParsedOne() throws IOException {
+        fixture.deliverMessage("Content-Type: text/html; name=" + "n".repeat(5_000) + "\n\ntoo long for the cache");
+        ImapFixture.Client reader = fixture.selectInbox();
+        String parsed = reader.runCommand("FETCH 1:* (UID BODYSTRUCTURE)");
+        assertThat(fixture.resources.fetchCache.formattedStructures.asMap()).isNotEmpty();
+        assertThat(reader.runCommand("FETCH 1:* (UID BODYSTRUCTURE)")).isEqualTo(parsed);
+    }
+
+    @Test
     void headerExcerptGivesTheSameResponsesAsTheBody() throws IOException {
         List<String> fragments = List.of(
                 "Subject: a\n",
@@ -72,10 +81,13 @@ class FetchTest {
                 "\n",
                 "References: " + "k".repeat(600) + "\n");
         SplittableRandom random = new SplittableRandom(1);
+        ImapFixture.Client uploader = fixture.selectInbox();
         for (int count = 0; count < 300; count++) {
-            fixture.deliverMessage(random.ints(random.nextInt(1, 12), 0, fragments.size())
+            String message = random.ints(random.nextInt(1, 12), 0, fragments.size())
                     .mapToObj(fragments::get)
-                    .collect(Collectors.joining("", "", count % 4 == 0 ? "" : "\nbody")));
+                    .collect(Collectors.joining("", "", count % 4 == 0 ? "" : "\nbody"));
+            fixture.deliverMessage(message);
+            uploader.runCommand("APPEND INBOX {" + message.replace("\n", "\r\n").length() + "+}\n" + message);
         }
         fixture.deliverMessage("Subject: large\n" + LARGE_MESSAGE);
         ImapFixture.Client reader = fixture.selectInbox();
