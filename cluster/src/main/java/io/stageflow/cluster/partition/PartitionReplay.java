@@ -184,7 +184,7 @@ public final class PartitionReplay {
         private CompletableFuture<Void> listStreamsOnce() {
             return isListed
                     ? CompletableFuture.completedFuture(null)
-                    : inventory.listStreams().thenAccept(streams -> {
+                    : inventory.listStreams(partitionId).thenAccept(streams -> {
                         remainingStreams.addAll(streams);
                         isListed = true;
                     });

@@ -69,6 +69,10 @@ final class HealthProbe {
         this.replacementDelay = replacementDelay;
     }
 
+    Duration getReplacementDelay() {
+        return replacementDelay;
+    }
+
     /** Returns the health of those of {@code nodeIds} that answer, by node id. Never fails. */
     CompletableFuture<Map<Integer, NodeHealth>> collectHealth(Collection<Integer> nodeIds) {
         return rpc.callAll(List.copyOf(nodeIds), GET_HEALTH, MapRequest.getDefaultInstance(), TIMEOUT, _ -> false);

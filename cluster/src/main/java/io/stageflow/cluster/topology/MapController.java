@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * On the leader of the map group, polls the health of all nodes and commits the planned maps. It keeps no state between
- * rounds, so a new leader continues where the last one stopped. Owned by the event loop.
+ * On the leader of the map group, polls the health of all nodes and commits the planned maps. No plan depends on an
+ * earlier one, so a new leader continues where the last one stopped. Owned by the event loop.
  */
 final class MapController {
     private static final Logger LOGGER = LoggerFactory.getLogger(MapController.class);
@@ -28,6 +28,7 @@ final class MapController {
     private final MembershipService membership;
     private final RaftGroups groups;
     private final HealthProbe healthProbe;
+    private final ZoneOutages zoneOutages = new ZoneOutages();
     private long plannedEpoch;
     private volatile int minPartitionsPerNode = SplitPlanner.DEFAULT_MIN_PARTITIONS_PER_NODE;
     private long tickCount;
@@ -81,7 +82,14 @@ final class MapController {
 
     private CompletableFuture<Void> commitPlan(Map<Integer, NodeHealth> healthByNodeId) {
         ClusterMap baseMap = membership.getMap();
-        ClusterMap plannedMap = planMap(baseMap, healthByNodeId, minPartitionsPerNode);
+        ClusterMap plannedMap = planMap(
+                baseMap,
+                zoneOutages.removeDownReports(
+                        baseMap,
+                        healthByNodeId,
+                        environment.getEventLoop().getNanoTime(),
+                        healthProbe.getReplacementDelay()),
+                minPartitionsPerNode);
         if (plannedMap.equals(baseMap) && !membership.hasUncommittedDeclarations()) {
             return CompletableFuture.allOf();
         }

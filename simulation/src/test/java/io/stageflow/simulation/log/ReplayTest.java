@@ -63,6 +63,44 @@ class ReplayTest {
                 .isTrue();
     }
 
+    @Test
+    void takesNoLongerAfterMoreRequestsForOtherPartitions() {
+        assertThat(measureReplay(8000)).isLessThan(measureReplay(500).plusSeconds(1));
+    }
+
+    /** Returns the time from the declaration of a loss to the partition's first answer. */
+    private static Duration measureReplay(int otherRequestCount) {
+        LogCluster cluster = new LogCluster(1, 9);
+        List<Integer> memberIds = cluster.listMemberIds("a");
+        int writerId = cluster.initialMap.nodes().keySet().stream()
+                .filter(nodeId -> !memberIds.contains(nodeId))
+                .findFirst()
+                .orElseThrow();
+        String otherKey = IntStream.range(0, cluster.initialMap.getPartitionCount())
+                .filter(partitionId -> Collections.disjoint(
+                        cluster.initialMap.getGroupCopyset(partitionId).nodeIds(), memberIds))
+                .mapToObj(cluster::findKey)
+                .findFirst()
+                .orElseThrow();
+        cluster.clientNodeId = writerId;
+        memberIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).kill());
+        List<Integer> expectedIds = cluster.sendRequests(writerId, List.of("a"), 5, 100);
+        memberIds
+                .subList(0, 2)
+                .forEach(nodeId -> cluster.machines.getMachine(nodeId).start());
+        cluster.sendRequests(writerId, List.of(otherKey), otherRequestCount, 1000);
+        cluster.simulation.advanceTime(Duration.ofSeconds(15));
+        cluster.machines.listMachines().forEach(machine -> machine.getDisk().setSlowdown(10));
+
+        long startNanos = cluster.simulation.getNanoTime();
+        cluster.declareLost(memberIds.getLast());
+
+        assertThat(cluster.queryKey("a").elements()).map(Element::requestId).isEqualTo(expectedIds);
+        System.out.println(
+                "DBG " + otherRequestCount + " " + (cluster.simulation.getNanoTime() - startNanos) / 1000000);
+        return Duration.ofNanos(cluster.simulation.getNanoTime() - startNanos);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void keepsTheLossGenerationIfBothSurvivorsAreCurrent(long seed) {

@@ -11,6 +11,7 @@ import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.InventoryRequest;
 import io.stageflow.cluster.log.proto.InventoryResponse;
 import io.stageflow.cluster.log.proto.StreamExchange;
+import io.stageflow.cluster.log.proto.UnrelatedSequences;
 import io.stageflow.cluster.log.proto.WindowRequest;
 import io.stageflow.cluster.log.proto.WindowResponse;
 import io.stageflow.cluster.log.read.CopyFinder;
@@ -60,9 +61,19 @@ public final class LogInventory {
 
     /** Lists the streams in ascending order. No append below a stream's {@code endSequence} is still in progress. */
     public CompletableFuture<List<StoredStream>> listStreams() {
+        return listStreams(InventoryRequest.getDefaultInstance());
+    }
+
+    /** Also asks the writers which records {@link #listNextRecords} can skip for {@code partitionId}. */
+    public CompletableFuture<List<StoredStream>> listStreams(int partitionId) {
+        return listStreams(
+                InventoryRequest.newBuilder().setPartitionId(partitionId).build());
+    }
+
+    private CompletableFuture<List<StoredStream>> listStreams(InventoryRequest request) {
         return listSilentNodes()
                 .thenCompose(silentNodeIds ->
-                        listStreamsWithout(silentNodeIds, context.getMap().epoch()));
+                        listStreamsWithout(silentNodeIds, context.getMap().epoch(), request));
     }
 
     /**
@@ -104,10 +115,11 @@ public final class LogInventory {
                 .thenApply(responses -> listDataNodeIds(responses.keySet()));
     }
 
-    private CompletableFuture<List<StoredStream>> listStreamsWithout(List<Integer> silentNodeIds, long mapEpoch) {
+    private CompletableFuture<List<StoredStream>> listStreamsWithout(
+            List<Integer> silentNodeIds, long mapEpoch, InventoryRequest request) {
         // The second round settles every stream that the first one found.
         return requestInventories(silentNodeIds)
-                .thenCompose(found -> requestInventories(silentNodeIds).thenApply(settled -> {
+                .thenCompose(found -> requestInventories(silentNodeIds, request).thenApply(settled -> {
                     found.values().forEach(inventory -> checkMapEpoch(mapEpoch, inventory.getMapEpoch()));
                     Map<StreamId, StoredStream> streams = new TreeMap<>();
                     List<Integer> listingNodeIds = List.copyOf(found.keySet());
@@ -142,19 +154,30 @@ public final class LogInventory {
                                             stream.allowsGaps |= writer.getIsDurable();
                                         }
                                     }));
+                    settled.forEach((nodeId, inventory) -> {
+                        for (UnrelatedSequences unrelated : inventory.getUnrelatedSequencesList()) {
+                            StoredStream stream = streams.get(new StreamId(nodeId, unrelated.getEpoch()));
+                            if (stream != null && inventory.getMapEpoch() == mapEpoch) {
+                                stream.unrelated.addAll(SequenceSet.fromDeltas(unrelated.getDeltasList()));
+                            }
+                        }
+                    });
                     return List.copyOf(streams.values());
                 }));
     }
 
     /**
-     * Lists the deliverable records among the next {@code sequenceCount} sequences, except those in {@code covered} and
+     * Lists the deliverable records among the next {@code sequenceCount} sequences, except those in {@code applied} and
      * those that all their keys released.
      */
     public CompletableFuture<Window> listNextRecords(
-            StoredStream stream, int partitionId, SequenceSet covered, int sequenceCount) {
+            StoredStream stream, int partitionId, SequenceSet applied, int sequenceCount) {
+        SequenceSet covered = applied.copy();
+        covered.addAll(stream.unrelated);
         // A covered sequence that is not finished may be the missing predecessor of a later one.
         long startSequence = Math.min(
-                covered.findNextAbsent(stream.nextSequence), stream.deliverable.findNextAbsent(stream.nextSequence));
+                covered.findNextAbsent(stream.nextSequence),
+                stream.allowsGaps ? Long.MAX_VALUE : stream.deliverable.findNextAbsent(stream.nextSequence));
         long endSequence = Math.min(stream.endSequence, startSequence + sequenceCount);
         SequenceSet coveredInWindow = covered.copy();
         coveredInWindow.removeRange(0, startSequence);
@@ -383,8 +406,12 @@ public final class LogInventory {
     }
 
     private CompletableFuture<Map<Integer, InventoryResponse>> requestInventories(List<Integer> silentNodeIds) {
-        return callEveryNode(
-                        listDataNodeIds(silentNodeIds), LogMethods.INVENTORY, InventoryRequest.getDefaultInstance())
+        return requestInventories(silentNodeIds, InventoryRequest.getDefaultInstance());
+    }
+
+    private CompletableFuture<Map<Integer, InventoryResponse>> requestInventories(
+            List<Integer> silentNodeIds, InventoryRequest request) {
+        return callEveryNode(listDataNodeIds(silentNodeIds), LogMethods.INVENTORY, request)
                 .thenApply(inventories -> {
                     Predicate<Copyset> hasTwoRepairedMembers = copyset -> copyset.nodeIds().stream()
                                     .filter(nodeId -> inventories

@@ -17,6 +17,10 @@ public final class StoredStream {
 
     /** The finished sequences, and the listed ones whose predecessors are all finished or stored (I9). */
     final SequenceSet deliverable = new SequenceSet();
+
+    /** Those that the writer knows to have no key in the replayed partition. */
+    final SequenceSet unrelated = new SequenceSet();
+
     /** The records from here on were appended after the inventory began. */
     long endSequence = Long.MAX_VALUE;
 
