@@ -16,9 +16,11 @@ import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.StreamRecovery;
 import io.stageflow.cluster.log.append.PairAppender;
+import io.stageflow.cluster.log.append.PartitionActivity;
 import io.stageflow.cluster.log.append.RecentChunks;
 import io.stageflow.cluster.log.append.StreamOpener;
 import io.stageflow.cluster.log.append.StreamWriter;
+import io.stageflow.cluster.log.proto.InventoryRequest;
 import io.stageflow.cluster.log.proto.InventoryResponse;
 import io.stageflow.cluster.log.proto.LogHeartbeat;
 import io.stageflow.cluster.log.proto.RecordHeader;
@@ -85,6 +87,7 @@ public final class ReplicatedLog implements MessageLog {
     private final LogMaintenance maintenance;
     private final MemberExclusions exclusions;
     private final ReleaseSender releases;
+    private final PartitionActivity activity = new PartitionActivity();
     private @Nullable StreamWriter writer;
     private @Nullable ArchiveTier archiveTier;
 
@@ -124,7 +127,8 @@ public final class ReplicatedLog implements MessageLog {
         new ReleaseReceiver(context, releases).registerHandler();
         context.rpc()
                 .registerHandler(
-                        LogMethods.INVENTORY, (_, _) -> createInventory().thenApply(Packet::of));
+                        LogMethods.INVENTORY,
+                        (_, request) -> createInventory(request.message()).thenApply(Packet::of));
         context.rpc()
                 .registerHandler(
                         LogMethods.LOST_PAIR_STREAMS,
@@ -254,7 +258,9 @@ public final class ReplicatedLog implements MessageLog {
         if (writer == null || !writer.getStreamId().equals(stream.streamId)) {
             writer = new StreamWriter(context, appender, recordPush, stream);
         }
-        return writer.append(content);
+        Append append = writer.append(content);
+        activity.addRecord(append.messageId(), content.keys(), context.getMap().partitioning());
+        return append;
     }
 
     @Override
@@ -420,7 +426,7 @@ public final class ReplicatedLog implements MessageLog {
                 context.environment(), content.chunks(), chunk -> readContent(chunk, Priority.CATCH_UP));
     }
 
-    private CompletableFuture<InventoryResponse> createInventory() {
+    private CompletableFuture<InventoryResponse> createInventory(InventoryRequest request) {
         CompletableFuture<MessageId> settled = writer == null
                 ? CompletableFuture.completedFuture(new MessageId(new StreamId(context.getNodeId(), 0), 0))
                 : writer.awaitSettled();
@@ -434,6 +440,10 @@ public final class ReplicatedLog implements MessageLog {
                             .setHasArchive(archiveTier != null)
                             .setMapEpoch(context.getMap().epoch())
                             .setIsDurable(last.streamId().equals(getCurrentStream()));
+                    if (request.hasPartitionId()) {
+                        response.addAllUnrelatedSequences(activity.listUnrelatedSequences(
+                                request.getPartitionId(), context.getMap().partitioning()));
+                    }
                     // A replay must also report the streams of which no record is left.
                     context.streams()
                             .listStreams(stream -> (stream.hasLostPair || !stream.checkpoint.isEmpty())
