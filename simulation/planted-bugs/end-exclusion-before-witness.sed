@@ -1,4 +1,4 @@
 # source: cluster/src/main/java/io/stageflow/cluster/log/repair/MemberExclusions.java
 # faults: RESTART_DURING_OUTAGE
 # seed: 0
-s/^( +)context\.isLost\(witness\.nodeId\(\)\)$/\1context.membership().isSuspected(witness.nodeId())/
+s/confirmedIncarnations\.remove\(witness\);/& table.updateExclusions(List.of(), own -> isOwn(own) \&\& !isNeeded(own));/
