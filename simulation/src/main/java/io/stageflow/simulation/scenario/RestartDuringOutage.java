@@ -1,5 +1,7 @@
 package io.stageflow.simulation.scenario;
 
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.SimulatedNetwork;
@@ -7,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 
 /**
  * Stops one member of a copyset until the others have excluded it, and then restarts another with a current, an old or
@@ -104,6 +107,9 @@ final class RestartDuringOutage {
     }
 
     private void restartMember() {
+        List<Operation> earlierOperations = cluster.history.listOperations().stream()
+                .filter(operation -> !operation.referencesByKey.isEmpty())
+                .toList();
         int diskKind = random.nextInt(6);
         if (diskKind == 0
                 || cluster.isRetired(restarted)
@@ -125,6 +131,8 @@ final class RestartDuringOutage {
         scheduleStep(drawPhaseDuration(), () -> {
             startSessions();
             scheduleStep(drawPhaseDuration(), () -> {
+                cluster.runClient(
+                        restarted, client -> earlierOperations.forEach(operation -> checkCopy(client, operation)));
                 if (random.nextInt(4) == 0) {
                     restartMember();
                 } else {
@@ -133,6 +141,25 @@ final class RestartDuringOutage {
                 }
             });
         });
+    }
+
+    /** The absent member's return would repair a wrong claim, before a move or a read had relied on it. */
+    private void checkCopy(Client client, Operation operation) {
+        RecordLocation location = RecordLocation.decode(
+                operation.referencesByKey.values().iterator().next().encoded());
+        BooleanSupplier mustHaveCopy = () -> operation.releasingKeys.isEmpty()
+                && client.node.isCopysetComplete(location.copysetId())
+                && location.listNodeIds(client.node.getMembership().getMap()).contains(restarted.getNodeId());
+        if (location.isKnownTo(client.node.getMembership().getMap()) && mustHaveCopy.getAsBoolean()) {
+            Futures.handleResult(
+                    client.environment,
+                    client.node.getLog().findLocalCopies(location.messageId()),
+                    copies -> Invariant.I11_REPAIRED_MEMBER_HAS_ITS_RECORDS.check(
+                            cluster.simulation,
+                            copies.contains(location.toReference()) || !mustHaveCopy.getAsBoolean(),
+                            () -> "nodeId=" + restarted.getNodeId() + " lacks location=" + location),
+                    _ -> {});
+        }
     }
 
     private void replaceDisk(SimulatedMachine<Client> machine, SimulatedMachine.StorageImage image) {
