@@ -119,9 +119,10 @@ public final class NodeProcess {
                 .getMetrics()
                 .registerGauge("admin_port", "The port of this node's admin API and dashboard", () -> adminPort);
         if (nodeSettings.agentCheckAddress() != null) {
+            WarmUp warmUp = new WarmUp(System::nanoTime, ProcessMetrics::getCpuSeconds);
             AgentCheckServer.start(
                     nodeSettings.agentCheckAddress(),
-                    () -> startedNode.isAccepting() ? application.getWeightPercent() : 0);
+                    () -> startedNode.isAccepting() ? warmUp.scaleWeight(application.getWeightPercent()) : 0);
         }
     }
 

@@ -103,7 +103,8 @@ record PlantedBug(Path repository, String name) {
     private static final class LibraryLoader extends ClassLoader {
         @Override
         protected Class<?> loadClass(String className, boolean resolves) throws ClassNotFoundException {
-            if (className.startsWith("io.stageflow.")) {
+            // ZstdCompressor finds native symbols only in the libraries of its own class loader.
+            if (className.startsWith("io.stageflow.") || className.startsWith("com.github.luben.zstd.")) {
                 throw new ClassNotFoundException(className);
             }
             return super.loadClass(className, resolves);

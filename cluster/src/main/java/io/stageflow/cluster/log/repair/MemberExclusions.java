@@ -95,8 +95,9 @@ public final class MemberExclusions {
 
     /** Returns the exclusions of this node that the members among a catch-up's {@code responses} witness. */
     List<Exclusion> listWitnessedExclusions(int copysetId, Map<Integer, StreamExchange> responses) {
-        return listResponders(copysetId, responses).stream()
-                .flatMap(nodeId -> responses.get(nodeId).getExclusionsList().stream())
+        return responses.entrySet().stream()
+                .filter(entry -> getCopyset(copysetId).nodeIds().contains(entry.getKey()))
+                .flatMap(entry -> entry.getValue().getExclusionsList().stream())
                 .filter(exclusion -> exclusion.getMemberNodeId() == context.getNodeId())
                 .toList();
     }
