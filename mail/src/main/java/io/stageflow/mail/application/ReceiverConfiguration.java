@@ -6,6 +6,9 @@ import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.net.IpRange;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.sender.DnsBlocklists;
+import io.stageflow.mail.sender.SenderClass;
+import io.stageflow.mail.smtp.EdgeSettings;
 import io.stageflow.mail.smtp.SmtpServer;
 import io.stageflow.mail.smtp.SmtpSettings;
 import io.stageflow.server.config.Settings;
@@ -13,8 +16,12 @@ import io.stageflow.server.node.Application;
 import io.stageflow.server.node.NodeSettings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code smtp.*} settings and {@code load_balancers}. */
@@ -25,6 +32,13 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
     private static final int BUDGET_BYTES_PER_CONNECTION = 128 * 1024;
 
     private static final int MAX_MESSAGE_SIZE_MIB = 1024;
+    private static final int DNS_PORT = 53;
+    private static final Pattern RESOLVER_WITH_PORT = Pattern.compile("(\\[.*]|[^:]*):([0-9]{1,5})");
+
+    private enum BlocklistAction {
+        REJECT,
+        DEPRIORITIZE
+    }
 
     static ReceiverConfiguration readSettings(Settings settings, NodeSettings nodeSettings) {
         int maxConnectionCount = settings.find("smtp.max_connections", createConnectionCountParser())
@@ -36,7 +50,7 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
                 .orElse(SmtpSettings.DEFAULT_MAX_MESSAGE_SIZE_BYTES);
         // Sender priority is always strict. Files that name the setting remain valid.
         var _ = settings.find("smtp.strict_sender_priority", Settings::parseBoolean);
-        boolean scansBeforeReply = ScannerConfiguration.readScansBeforeReply(settings);
+        EdgeSettings edge = readEdgeSettings(settings);
         SmtpSettings smtpSettings = settings.require(
                 "hostname",
                 hostname -> new SmtpSettings(
@@ -46,9 +60,32 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
                         maxConnectionCount,
                         settings.getList("smtp.trusted_relays", IpRange::parseRange),
                         settings.getList("load_balancers", IpRange::parseRange),
-                        scansBeforeReply));
+                        edge));
         return new ReceiverConfiguration(
                 smtpSettings, nodeSettings.dataDirectory().resolve("sender-rules"));
+    }
+
+    private static EdgeSettings readEdgeSettings(Settings settings) {
+        return new EdgeSettings(
+                settings.find("lmtp.listen", Settings::resolveListenAddress).orElse(null),
+                settings.find("smtp.relay_authserv_id", value -> value).orElse(""),
+                new DnsBlocklists.Options(
+                        settings.getList("smtp.blocklists", DnsBlocklists.Blocklist::parseBlocklist),
+                        settings.getList("smtp.blocklist_resolvers", ReceiverConfiguration::parseResolverAddress),
+                        settings.find("smtp.blocklist_action", Settings.createEnumParser(BlocklistAction.class))
+                                                .orElse(BlocklistAction.REJECT)
+                                        == BlocklistAction.REJECT
+                                ? SenderClass.BLOCKED
+                                : SenderClass.SPAM),
+                ScannerConfiguration.readScansBeforeReply(settings));
+    }
+
+    /** A host name would need a resolver itself. */
+    private static InetSocketAddress parseResolverAddress(String value) {
+        Matcher matcher = RESOLVER_WITH_PORT.matcher(value);
+        return matcher.matches()
+                ? new InetSocketAddress(InetAddress.ofLiteral(matcher.group(1)), Integer.parseInt(matcher.group(2)))
+                : new InetSocketAddress(InetAddress.ofLiteral(value), DNS_PORT);
     }
 
     static Settings.ValueParser<Integer> createConnectionCountParser() {

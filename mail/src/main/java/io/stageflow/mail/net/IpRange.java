@@ -61,12 +61,17 @@ public record IpRange(long high, long low, int prefixLength) {
                 && (addressLow & createMask(prefixLength - Long.SIZE)) == low;
     }
 
+    /** Returns the first address, in 4 or 16 bytes. */
+    public byte[] toBytes() {
+        return isIpv4(high, low)
+                ? ByteBuffer.allocate(Integer.BYTES).putInt((int) low).array()
+                : ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array();
+    }
+
     @Override
     public String toString() {
         int bitCount = isIpv4(high, low) ? Integer.SIZE : ADDRESS_BIT_COUNT;
-        byte[] bytes =
-                ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array();
-        return NetUtil.bytesToIpAddress(bytes, bytes.length - bitCount / Byte.SIZE, bitCount / Byte.SIZE)
+        return NetUtil.bytesToIpAddress(toBytes())
                 + (prefixLength == ADDRESS_BIT_COUNT ? "" : "/" + (prefixLength - ADDRESS_BIT_COUNT + bitCount));
     }
 

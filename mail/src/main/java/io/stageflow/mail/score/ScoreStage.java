@@ -75,7 +75,7 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
     private Delivery scoreMessage(Envelope envelope, Body body, @Nullable MessageSummarizer summarizer)
             throws IOException {
         HeaderExcerpt excerpt = new HeaderExcerpt();
-        Verdicts verdicts = computeVerdicts(body, excerpt, summarizer);
+        Verdicts verdicts = computeVerdicts(envelope, body, excerpt, summarizer);
         verdicts.applyFindings(envelope.getFindings());
         Delivery delivery = verdicts.createDelivery(envelope);
         // Few people list their Junk folder.
@@ -91,12 +91,16 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         return Verdicts.createUnknown(hostname).createDelivery(envelope);
     }
 
-    private Verdicts computeVerdicts(Body body, HeaderExcerpt excerpt, @Nullable MessageSummarizer summarizer)
+    private Verdicts computeVerdicts(
+            Envelope envelope, Body body, HeaderExcerpt excerpt, @Nullable MessageSummarizer summarizer)
             throws IOException {
         FeatureExtractor extractor = FEATURE_EXTRACTOR.get();
         FeatureSet features = extractor.startMessage();
         SignatureScanner scanner = new SignatureScanner(signatures.get());
         Verdicts verdicts = new Verdicts(hostname);
+        if (envelope.hasRelay()) {
+            verdicts.trustRelay(envelope.getRelay());
+        }
         RepeatFilter filter = REPEAT_FILTER.get();
         filter.startMessage();
         verdicts.setAttachmentOffsets(MimeExtractor.extractMessage(
@@ -124,7 +128,7 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
                 summarizer.onHeader(field);
             }
             if (field.isTopLevel()) {
-                verdicts.recordSenderField(field.getName());
+                verdicts.recordSenderField(field);
             }
         }
 

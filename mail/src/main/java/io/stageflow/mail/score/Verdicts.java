@@ -2,8 +2,10 @@ package io.stageflow.mail.score;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.mail.mime.FallbackVerdict;
+import io.stageflow.mail.mime.HeaderField;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.Relay;
 import io.stageflow.mail.proto.ScannerFindings;
 import io.stageflow.mail.proto.SmtpAction;
 import java.util.EnumMap;
@@ -47,6 +49,8 @@ public final class Verdicts {
     private double score = Double.NaN;
     private boolean isSpam;
     private boolean isUnsafe;
+    private boolean isRelaySpam;
+    private @Nullable RelayFields relayFields;
     private SmtpAction smtpAction = SmtpAction.ACCEPT;
     private @Nullable Signature signature;
     private List<Long> attachmentOffsets = List.of();
@@ -129,16 +133,35 @@ public final class Verdicts {
         this.attachmentOffsets = attachmentOffsets;
     }
 
-    void recordSenderField(String name) {
+    void markRelaySpam() {
+        isRelaySpam = true;
+    }
+
+    void removeField(Field field) {
+        fieldValues.remove(field);
+    }
+
+    /** Call it before the first {@link #recordSenderField}. */
+    void trustRelay(Relay relay) {
+        relayFields = new RelayFields(relay);
+    }
+
+    void recordSenderField(HeaderField senderField) {
+        if (relayFields != null) {
+            relayFields.readField(senderField);
+        }
         for (Field field : FIELDS) {
-            if (field.hasName(name)) {
+            if (field.hasName(senderField.getName())) {
                 fieldValues.putIfAbsent(field, "");
             }
         }
     }
 
     public Delivery createDelivery(Envelope envelope) {
-        boolean isJunk = isSpam || isUnsafe || signature != null;
+        if (relayFields != null) {
+            relayFields.applyVerdicts(this);
+        }
+        boolean isJunk = isSpam || isRelaySpam || isUnsafe || signature != null;
         StringBuilder header = new StringBuilder(64);
         if (Double.isNaN(score)) {
             header.append(FallbackVerdict.STATUS_LINE);
@@ -146,6 +169,7 @@ public final class Verdicts {
             header.append("X-Spam-Status: ")
                     .append(formatStatus(isJunk, score))
                     .append(signature == null ? "" : " signature=" + signature.name())
+                    .append(isRelaySpam ? " relay=spam" : "")
                     .append("\r\n");
         }
         fieldValues.forEach((field, value) -> header.append(field.headerName)

@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 
@@ -223,6 +224,15 @@ public final class SenderAdmission {
             this.addressLow = addressLow;
             this.senderKey = SenderKeys.createKey(addressHigh, addressLow);
             this.connectionPriority = connectionPriority;
+        }
+
+        /** Returns a future that succeeds when {@link #isBlocked} reflects the blocklists. Does not block. */
+        public CompletableFuture<Void> lookUpSender() {
+            return registry.lookUpSender(addressHigh, addressLow);
+        }
+
+        public boolean isBlocked() {
+            return registry.classifySender(addressHigh, addressLow) == SenderClass.BLOCKED;
         }
 
         public <I> Admission<I> admitMessage(SourceSession<I> session, long declaredSizeBytes) {

@@ -14,7 +14,9 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** What a node knows about senders: rules, reputation and admission counts, in at most 16 MiB. Thread-safe. */
@@ -59,6 +61,8 @@ public final class SenderRegistry {
     /** Admitted messages in the high 32 bits and refusals in the low 32 bits, in LRU order. */
     private final Long2LongLinkedOpenHashMap countsBySender = new Long2LongLinkedOpenHashMap();
 
+    private volatile @Nullable DnsBlocklists blocklists;
+
     public SenderRegistry(List<IpRange> trustedRelays, InstantSource clock) {
         this.trustedRelays = List.copyOf(trustedRelays);
         this.clock = clock;
@@ -86,6 +90,18 @@ public final class SenderRegistry {
     void startGossip(GraphRuntime<?> runtime) {
         runtime.shareState("senders", this::createGossip, this::mergeGossip);
         runtime.shareState("refusals", this::createRefusalGossip, this::mergeGossip);
+    }
+
+    public void setBlocklists(DnsBlocklists blocklists) {
+        this.blocklists = blocklists;
+    }
+
+    /** Returns a future that succeeds once the class of an address reflects the blocklists, or their timeout. */
+    CompletableFuture<Void> lookUpSender(long addressHigh, long addressLow) {
+        DnsBlocklists lists = blocklists;
+        return lists == null || classifySender(addressHigh, addressLow) == SenderClass.TRUSTED
+                ? CompletableFuture.completedFuture(null)
+                : lists.lookUpAddress(new IpRange(addressHigh, addressLow, IpRange.ADDRESS_BIT_COUNT));
     }
 
     public SenderRules getRules() {
@@ -130,6 +146,10 @@ public final class SenderRegistry {
         }
         if (action == SenderRule.Action.ALLOW || IpRange.isInAnyRange(trustedRelays, addressHigh, addressLow)) {
             return SenderClass.TRUSTED;
+        }
+        DnsBlocklists lists = blocklists;
+        if (lists != null && lists.isListed(new IpRange(addressHigh, addressLow, IpRange.ADDRESS_BIT_COUNT))) {
+            return lists.getListedClass();
         }
         long key = SenderKeys.createKey(addressHigh, addressLow);
         long epochSecond = getEpochSecond();

@@ -1,9 +1,17 @@
 package io.stageflow.mail.smtp;
 
+import org.jspecify.annotations.Nullable;
+
 /** A parsed command line. Its strings contain no control characters. */
 sealed interface Command {
-    /** HELO, or EHLO if {@code isExtended}. */
-    record Hello(String name, boolean isExtended) implements Command {}
+    /** HELO, EHLO or LHLO. */
+    record Hello(String name, boolean isExtended, boolean isLmtp) implements Command {}
+
+    /** XCLIENT: a proxy passes on its client's session. {@code attributes} is null after a syntax error. */
+    record ClientOverride(@Nullable ClientAttributes attributes) implements Command {}
+
+    /** XFORWARD: a relay names the client of its next message. {@code attributes} is null after a syntax error. */
+    record ForwardedClient(@Nullable ClientAttributes attributes) implements Command {}
 
     /**
      * {@code reversePath} is empty for the null sender, and {@code declaredSizeBytes} is 0 without a SIZE parameter.

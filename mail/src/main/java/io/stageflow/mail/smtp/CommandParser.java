@@ -31,10 +31,15 @@ final class CommandParser {
         String verb = (spaceIndex < 0 ? text : text.substring(0, spaceIndex)).toUpperCase(Locale.ROOT);
         String argument = spaceIndex < 0 ? "" : text.substring(spaceIndex + 1).stripLeading();
         return switch (verb) {
-            case "EHLO", "HELO" ->
+            case "EHLO", "HELO", "LHLO" ->
                 argument.isEmpty()
                         ? new Command.Answered(Reply.MISSING_HOSTNAME)
-                        : new Command.Hello(sanitizeHeloName(argument), verb.equals("EHLO"));
+                        : new Command.Hello(sanitizeHeloName(argument), !verb.equals("HELO"), verb.equals("LHLO"));
+            case "XCLIENT" ->
+                new Command.ClientOverride(ClientAttributes.parseAttributes(argument, ClientAttributes.XCLIENT_NAMES));
+            case "XFORWARD" ->
+                new Command.ForwardedClient(
+                        ClientAttributes.parseAttributes(argument, ClientAttributes.XFORWARD_NAMES));
             case "MAIL" -> parseMail(argument);
             case "RCPT" -> parseRecipient(argument);
             case "BDAT" -> parseChunk(argument);
@@ -49,7 +54,7 @@ final class CommandParser {
     }
 
     /** Replaces the characters that would change the structure of a Received header. */
-    private static String sanitizeHeloName(String name) {
+    static String sanitizeHeloName(String name) {
         char[] characters =
                 name.substring(0, Math.min(name.length(), MAX_HELO_LENGTH)).toCharArray();
         for (int index = 0; index < characters.length; index++) {

@@ -44,15 +44,19 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
     /** Connections from a load balancer whose PROXY header has not arrived. */
     private final AtomicInteger unidentifiedChannelCount = new AtomicInteger();
 
-    ConnectionGroup(EventLoop eventLoop, SessionContext context, SenderAdmission admission) {
+    ConnectionGroup(EventLoop eventLoop, SessionContext context) {
         this.eventLoop = eventLoop;
         this.context = context;
-        this.admission = admission;
         this.waitingMessages = new WaitingMessages(context.source(), System::nanoTime, (delayNanos, task) -> {
             var _ = eventLoop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
         });
+        this.admission = context.admission();
         this.timeoutCheck = eventLoop.scheduleWithFixedDelay(
                 () -> List.copyOf(connections).forEach(SmtpConnection::checkTimeouts), 1, 1, TimeUnit.SECONDS);
+    }
+
+    boolean isLmtp() {
+        return context.isLmtp();
     }
 
     @Override

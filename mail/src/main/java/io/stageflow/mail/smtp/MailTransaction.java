@@ -9,12 +9,15 @@ import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEvent;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.Relay;
 import io.stageflow.mail.proto.ScannerFindings;
 import io.stageflow.mail.proto.SmtpAction;
+import java.net.InetAddress;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +45,7 @@ final class MailTransaction {
 
     private final SessionContext context;
     private final TraceHeaders.Client client;
+    private final InetAddress originAddress;
     private final Command.Mail mail;
     private final Upload<Envelope> upload;
     private final Envelope.Builder envelope = Envelope.newBuilder();
@@ -52,15 +56,33 @@ final class MailTransaction {
     private long bodySizeBytes;
     private @Nullable Reply refusal;
 
-    MailTransaction(SessionContext context, TraceHeaders.Client client, Command.Mail mail, Upload<Envelope> upload) {
+    /** {@code relayClient} is null unless {@code client} is a trusted relay. */
+    MailTransaction(
+            SessionContext context,
+            TraceHeaders.Client client,
+            Command.Mail mail,
+            Upload<Envelope> upload,
+            @Nullable ClientAttributes relayClient) {
         this.context = context;
         this.client = client;
         this.mail = mail;
         this.upload = upload;
+        ClientAttributes origin = relayClient == null ? ClientAttributes.NONE : relayClient;
+        this.originAddress = Objects.requireNonNullElse(origin.address(), client.address());
+        envelope.setHeloName(Objects.requireNonNullElse(origin.heloName(), client.heloName()));
+        if (relayClient != null) {
+            envelope.setRelay(
+                    Relay.newBuilder().setAuthservId(context.settings().edge().relayAuthservId()));
+        }
     }
 
     long getDeclaredSizeBytes() {
         return mail.declaredSizeBytes();
+    }
+
+    /** A relay has accepted the message, so refusing its content would cause a bounce to a sender who may be forged. */
+    boolean isFromRelay() {
+        return envelope.hasRelay();
     }
 
     boolean hasRecipients() {
@@ -193,9 +215,7 @@ final class MailTransaction {
 
     private Envelope buildEnvelope() {
         return envelope.setReversePath(mail.reversePath())
-                .setClientAddress(
-                        UnsafeByteOperations.unsafeWrap(client.address().getAddress()))
-                .setHeloName(client.heloName())
+                .setClientAddress(UnsafeByteOperations.unsafeWrap(originAddress.getAddress()))
                 .setBodySizeBytes(bodySizeBytes)
                 .build();
     }
@@ -212,7 +232,7 @@ final class MailTransaction {
             context.events()
                     .recordEvent(
                             isRefused ? MailEvent.Kind.REFUSED : MailEvent.Kind.ACCEPTED,
-                            client.address(),
+                            originAddress,
                             mail.reversePath(),
                             recipients,
                             id != null ? MailEvent.QUEUED_PREFIX + id + scanDescription : failureText);

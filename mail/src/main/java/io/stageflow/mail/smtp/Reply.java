@@ -38,17 +38,21 @@ enum Reply {
     INVALID_BODY_TYPE("501 5.5.4 BODY must be 7BIT or 8BITMIME"),
     INVALID_SENDER("501 5.1.7 Sender address is malformed or too long"),
     INVALID_RECIPIENT("501 5.1.3 Recipient address is malformed or too long"),
+    INVALID_ATTRIBUTE("501 5.5.4 Syntax: XCLIENT or XFORWARD, and NAME=value for attributes of the EHLO reply"),
     NOT_IMPLEMENTED("502 5.5.1 Command not implemented"),
     NEED_HELO("503 5.5.1 Send EHLO or HELO first"),
     NEED_MAIL("503 5.5.1 Send MAIL first"),
+    NEED_RECIPIENT("503 5.5.1 No valid recipients"),
     TRANSACTION_OPEN("503 5.5.1 A mail transaction is in progress"),
     CHUNKS_STARTED("503 5.5.1 Only BDAT or RSET may follow BDAT"),
     TLS_ACTIVE("503 5.5.1 TLS is already active"),
     UNKNOWN_RECIPIENT("550 5.1.1 No such mailbox here, and relaying is not permitted"),
     CONTENT_REJECTED("550 5.7.1 Rejected as spam, or by the policy of the sender's domain"),
+    NOT_A_RELAY("550 5.7.0 Only a trusted relay may send this command"),
     MESSAGE_TOO_LARGE("552 5.3.4 Message size exceeds the SIZE limit"),
     NO_VALID_RECIPIENTS("554 5.5.1 No valid recipients"),
     SENDER_BLOCKED("554 5.7.1 Client address is blocked"),
+    LMTP_FORBIDDEN("554 5.7.1 Only a trusted relay may use LMTP"),
     UNKNOWN_PARAMETER("555 5.5.4 Unsupported MAIL or RCPT parameter");
 
     private final String line;

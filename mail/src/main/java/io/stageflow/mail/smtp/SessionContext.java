@@ -9,6 +9,7 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.sender.SenderAdmission;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 record SessionContext(
         SmtpSettings settings,
+        boolean isLmtp,
+        SenderAdmission admission,
         Source<Envelope> source,
         RecipientResolver recipientResolver,
         MailEventLog events,
@@ -31,6 +34,7 @@ record SessionContext(
 
     static SessionContext createContext(
             SmtpSettings settings,
+            SenderAdmission admission,
             GraphRuntime<Envelope> runtime,
             UserDirectory directory,
             MailEventLog events,
@@ -38,6 +42,8 @@ record SessionContext(
             Metrics metrics) {
         return new SessionContext(
                 settings,
+                /* isLmtp= */ false,
+                admission,
                 runtime.getSource(),
                 new RecipientResolver(directory, runtime),
                 events,
@@ -49,10 +55,12 @@ record SessionContext(
                 Unpooled.buffer());
     }
 
-    /** Returns a context of the same server for another event loop. */
-    SessionContext copyForEventLoop() {
+    /** Returns a context of the same server for one listener of one event loop. */
+    SessionContext copyForListener(boolean isLmtpListener) {
         return new SessionContext(
                 settings,
+                isLmtpListener,
+                admission,
                 source,
                 recipientResolver,
                 events,

@@ -50,7 +50,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
 
     private final SessionContext context;
     private final Channel channel;
-    private final SenderAdmission.Permit permit;
+    private final SessionClient client;
     private final SmtpSession session;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private @Nullable ByteBuf replies;
@@ -74,14 +74,14 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
             WaitingMessages waitingMessages) {
         this.context = context;
         this.channel = channel;
-        this.permit = permit;
-        this.session = new SmtpSession(context, this, clientAddress, permit, sourceSession, waitingMessages);
+        this.client = new SessionClient(context, clientAddress, permit);
+        this.session = new SmtpSession(context, this, client, sourceSession, waitingMessages);
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext handlerContext) {
         context.metrics().acceptedConnections.increment();
-        sendText("220 " + context.settings().hostname() + " ESMTP Stageflow\r\n");
+        session.sendGreeting();
         flushReplies();
     }
 
@@ -89,7 +89,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
     public void handlerRemoved(ChannelHandlerContext handlerContext) {
         state = State.CLOSED;
         session.closeSession();
-        permit.releaseConnection();
+        client.getPermit().releaseConnection();
         replaceInput(Unpooled.EMPTY_BUFFER);
     }
 
@@ -123,7 +123,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
         context.metrics().countReply(reply);
         mayPause |= reply.isTemporaryRefusal();
         if (reply == Reply.UNKNOWN_RECIPIENT || reply == Reply.UNKNOWN_COMMAND || reply == Reply.NEED_HELO) {
-            permit.recordFailedCommand();
+            client.getPermit().recordFailedCommand();
         }
         if (reply == Reply.OVERLOADED || reply == Reply.MAILBOX_FLOODED) {
             stalledSeconds = 0; // The server, not the client, prevented the content.
@@ -171,10 +171,10 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
     }
 
     /**
-     * Replies 250 when {@code commit} succeeds. A failure ends the connection, without a reply if the message may be on
-     * a disk (I3).
+     * Replies 250, {@code replyCount} times, when {@code commit} succeeds. A failure ends the connection, without a
+     * reply if the message may be on a disk (I3).
      */
-    void awaitCommit(CompletableFuture<String> commit) {
+    void awaitCommit(CompletableFuture<String> commit, int replyCount) {
         stalledSeconds = 0;
         mayPause = true;
         awaitFuture(
@@ -182,11 +182,12 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
                 commit,
                 queueId -> {
                     context.metrics().acceptedMessages.increment();
-                    sendText("250 2.0.0 Queued as " + queueId + "\r\n");
+                    sendText(("250 2.0.0 Queued as " + queueId + "\r\n").repeat(replyCount));
                 },
                 () -> {
                     if (commit.exceptionNow() instanceof RequestNotStoredException) {
                         sendReply(Reply.NOT_READY);
+                        sendText(Reply.NOT_READY.getLine().repeat(replyCount - 1));
                         closeWithReply(Reply.CONNECTION_SHED);
                     } else {
                         context.metrics().unansweredMessages.increment();
@@ -206,14 +207,19 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
         idleSeconds++;
         if (state == State.READY) {
             stalledSeconds = Math.max(
-                    0, stalledSeconds + 1 - (double) contentBytesSinceCheck / permit.getMinContentBytesPerSecond());
+                    0,
+                    stalledSeconds
+                            + 1
+                            - (double) contentBytesSinceCheck
+                                    / client.getPermit().getMinContentBytesPerSecond());
         } else if (state == State.AWAITING_CAPACITY && idleSeconds > 1) {
-            permit.reportMemoryPressure();
+            client.getPermit().reportMemoryPressure();
         }
         contentBytesSinceCheck = 0;
-        boolean isStalled = state == State.READY && stalledSeconds > permit.getStallTimeoutSeconds();
+        boolean isStalled =
+                state == State.READY && stalledSeconds > client.getPermit().getStallTimeoutSeconds();
         if (isStalled && !mayPause) {
-            permit.reportMisuse();
+            client.getPermit().reportMisuse();
         }
         if (isStalled || idleSeconds > IDLE_TIMEOUT_SECONDS) {
             if (state != State.COMMITTING) {

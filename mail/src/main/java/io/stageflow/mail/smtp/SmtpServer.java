@@ -15,6 +15,7 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.sender.DnsBlocklists;
 import io.stageflow.mail.sender.SenderAdmission;
 import io.stageflow.mail.sender.SenderRegistry;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +45,9 @@ public final class SmtpServer implements AutoCloseable {
     private final SessionContext context;
     private final Source<Envelope> source;
     private final SenderRegistry senders;
-    private final SenderAdmission admission;
     private volatile List<Listener> listeners = List.of();
     private volatile InetSocketAddress localAddress;
+    private volatile @Nullable InetSocketAddress lmtpAddress;
 
     /** {@code eventLoops} use epoll. STARTTLS is offered while {@code tlsContext} returns a context. */
     public SmtpServer(
@@ -58,12 +60,18 @@ public final class SmtpServer implements AutoCloseable {
             Metrics metrics) {
         this.eventLoops = eventLoops;
         this.source = runtime.getSource();
-        this.context = SessionContext.createContext(settings, runtime, directory, events, tlsContext, metrics);
         this.senders = new SenderRegistry(settings.trustedRelays(), InstantSource.system());
-        this.admission = new SenderAdmission(senders, source, settings.maxConnectionCount(), System::nanoTime);
+        SenderAdmission admission =
+                new SenderAdmission(senders, source, settings.maxConnectionCount(), System::nanoTime);
+        this.context =
+                SessionContext.createContext(settings, admission, runtime, directory, events, tlsContext, metrics);
         this.localAddress = settings.listenAddress();
+        this.lmtpAddress = settings.edge().lmtpAddress();
+        if (settings.edge().hasBlocklists()) {
+            senders.setBlocklists(new DnsBlocklists(settings.edge().blocklists(), metrics));
+        }
         senders.attachRuntime(runtime);
-        if (settings.scansBeforeReply()) {
+        if (settings.edge().scansBeforeReply()) {
             senders.recordRejections(runtime);
         }
         admission.registerMetrics(metrics);
@@ -75,11 +83,24 @@ public final class SmtpServer implements AutoCloseable {
 
     /** Opens one listening socket and accept thread per event loop; the kernel spreads connections over them. */
     public synchronized void start() throws IOException {
-        List<Listener> openedListeners = new ArrayList<>();
+        localAddress = openListeners(localAddress, /* isLmtp= */ false);
+        InetSocketAddress configuredAddress = lmtpAddress;
+        if (configuredAddress != null) {
+            lmtpAddress = openListeners(configuredAddress, /* isLmtp= */ true);
+        }
+    }
+
+    /** Returns {@code address} with the port that was bound. */
+    private InetSocketAddress openListeners(InetSocketAddress address, boolean isLmtp) throws IOException {
+        List<Listener> openedListeners = new ArrayList<>(listeners);
+        InetSocketAddress boundAddress = address;
+        boolean isFirst = true;
         for (EventExecutor executor : eventLoops) {
             IoEventLoop eventLoop = (IoEventLoop) executor;
-            Socket socket = openSocket(openedListeners.isEmpty());
-            ConnectionGroup connections = new ConnectionGroup(eventLoop, context.copyForEventLoop(), admission);
+            Socket socket = openSocket(boundAddress, isFirst, isLmtp ? "LMTP" : "SMTP");
+            boundAddress = socket.localAddress();
+            isFirst = false;
+            ConnectionGroup connections = new ConnectionGroup(eventLoop, context.copyForListener(isLmtp));
             IoEventLoop acceptLoop = new MultiThreadIoEventLoopGroup(
                             1, new DefaultThreadFactory("smtp-accept"), EpollIoHandler.newFactory())
                     .next();
@@ -88,6 +109,7 @@ public final class SmtpServer implements AutoCloseable {
             listeners = List.copyOf(openedListeners);
             acceptor.startAccepting();
         }
+        return boundAddress;
     }
 
     public SenderRegistry getSenders() {
@@ -98,14 +120,24 @@ public final class SmtpServer implements AutoCloseable {
         return localAddress;
     }
 
+    public @Nullable InetSocketAddress getLmtpAddress() {
+        return lmtpAddress;
+    }
+
     /** Returns 100 while the accept loops keep up, less while connections wait for them, and 1 on a starved node. */
     public int getWeightPercent() {
         if (source.isCpuStarved()) {
             return 1;
         }
         double weight = listeners.stream()
-                .mapToDouble(listener -> listener.acceptor().getWeight())
-                .average()
+                .collect(Collectors.groupingBy(
+                        listener -> listener.connections().isLmtp(),
+                        Collectors.averagingDouble(
+                                listener -> listener.acceptor().getWeight())))
+                .values()
+                .stream()
+                .mapToDouble(Double::doubleValue)
+                .min()
                 .orElse(0);
         return Math.clamp(Math.round(100 * weight), 1, 100);
     }
@@ -136,22 +168,21 @@ public final class SmtpServer implements AutoCloseable {
                 .getNow();
     }
 
-    private Socket openSocket(boolean isFirst) throws IOException {
+    private static Socket openSocket(InetSocketAddress address, boolean isFirst, String protocol) throws IOException {
         Socket socket = Socket.newSocketStream();
         try {
             socket.setReuseAddress(true);
             socket.setReceiveBufferSize(SmtpConnection.RECEIVE_BUFFER_BYTES);
             // The first socket binds without SO_REUSEPORT, so that a port in use by another server is an error.
             socket.setReusePort(!isFirst);
-            socket.bind(localAddress);
+            socket.bind(address);
             socket.setReusePort(true);
             socket.listen(LISTEN_BACKLOG);
         } catch (IOException failure) {
             socket.close();
-            throw new BindException("cannot listen for SMTP on %s: %s"
-                    .formatted(NetUtil.toSocketAddressString(localAddress), failure.getMessage()));
+            throw new BindException("cannot listen for %s on %s: %s"
+                    .formatted(protocol, NetUtil.toSocketAddressString(address), failure.getMessage()));
         }
-        localAddress = socket.localAddress();
         return socket;
     }
 }

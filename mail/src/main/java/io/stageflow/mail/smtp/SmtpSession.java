@@ -11,11 +11,10 @@ import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.events.MailEvent;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.ScannerFindings;
-import io.stageflow.mail.sender.SenderAdmission;
 import io.stageflow.mail.sender.WaitingMessages;
-import java.net.InetAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +32,9 @@ final class SmtpSession {
 
     private final SessionContext context;
     private final SmtpConnection connection;
-    private final InetAddress clientAddress;
-    private final SenderAdmission.Permit permit;
     private final SourceSession<Envelope> sourceSession;
     private final WaitingMessages waitingMessages;
+    private final SessionClient client;
     private Command.@Nullable Hello hello;
     private @Nullable MailTransaction transaction;
     private @Nullable DataDecoder dataDecoder;
@@ -59,16 +57,67 @@ final class SmtpSession {
     SmtpSession(
             SessionContext context,
             SmtpConnection connection,
-            InetAddress clientAddress,
-            SenderAdmission.Permit permit,
+            SessionClient client,
             SourceSession<Envelope> sourceSession,
             WaitingMessages waitingMessages) {
         this.context = context;
         this.connection = connection;
-        this.clientAddress = clientAddress;
-        this.permit = permit;
+        this.client = client;
         this.sourceSession = sourceSession;
         this.waitingMessages = waitingMessages;
+    }
+
+    /** Waits for the blocklists first, which is no load on the node. */
+    void sendGreeting() {
+        if (context.isLmtp() && !client.hasTrustedPeer()) {
+            refuseClient(Reply.LMTP_FORBIDDEN);
+            return;
+        }
+        CompletableFuture<Void> lookup = client.getPermit().lookUpSender();
+        boolean isWaiting = !lookup.isDone();
+        if (isWaiting) {
+            sourceSession.setRequestExpected(false);
+        }
+        Runnable greeting = () -> {
+            if (context.settings().edge().hasBlocklists() && client.getPermit().isBlocked()) {
+                refuseClient(Reply.SENDER_BLOCKED);
+                return;
+            }
+            if (isWaiting) {
+                sourceSession.setRequestExpected(true);
+            }
+            connection.sendText("220 " + context.settings().hostname() + (context.isLmtp() ? " LMTP" : " ESMTP")
+                    + " Stageflow\r\n");
+        };
+        connection.awaitResult(lookup, _ -> greeting.run(), greeting);
+    }
+
+    private void refuseClient(Reply reply) {
+        recordRefusal(reply, List.of());
+        connection.closeWithReply(reply);
+    }
+
+    /** Returns {@code attributes} if the session may take them. Otherwise it replies, and returns null. */
+    private @Nullable ClientAttributes checkAttributes(@Nullable ClientAttributes attributes) {
+        if (client.isTrustedRelay() && transaction == null && attributes != null) {
+            return attributes;
+        }
+        connection.sendReply(
+                !client.isTrustedRelay()
+                        ? Reply.NOT_A_RELAY
+                        : transaction != null ? Reply.TRANSACTION_OPEN : Reply.INVALID_ATTRIBUTE);
+        return null;
+    }
+
+    private void overrideClient(ClientAttributes attributes) {
+        abortTransaction();
+        hello = null;
+        Reply refusal = client.applyOverride(attributes);
+        if (refusal == null) {
+            sendGreeting();
+        } else {
+            refuseClient(refusal);
+        }
     }
 
     /** Handles one command or one run of content. Returns false if that needs more input. */
@@ -80,7 +129,7 @@ final class SmtpSession {
     }
 
     void closeSession() {
-        waitingMessages.cancelWait(permit);
+        waitingMessages.cancelWait(client.getPermit());
         sourceSession.setRequestExpected(false);
         abortTransaction();
     }
@@ -91,7 +140,7 @@ final class SmtpSession {
 
     private void recordRefusal(String result, List<String> recipients) {
         hasUncountedRefusal = true;
-        context.events().recordEvent(MailEvent.Kind.REFUSED, clientAddress, reversePath, recipients, result);
+        context.events().recordEvent(MailEvent.Kind.REFUSED, client.getAddress(), reversePath, recipients, result);
     }
 
     private void countRefusedMessage() {
@@ -104,6 +153,7 @@ final class SmtpSession {
     private void abortTransaction() {
         countRefusedMessage();
         temporaryRefusal = null;
+        client.clearRelayClient();
         if (transaction != null) {
             transaction.abort();
             transaction = null;
@@ -137,7 +187,16 @@ final class SmtpSession {
             case Command.Mail mail -> executeMail(mail);
             case Command.Recipient(String address) -> addRecipient(address);
             case Command.Keyword keyword -> executeKeyword(keyword);
+            case Command.Hello greeting
+            when greeting.isLmtp() != context.isLmtp() -> connection.sendReply(Reply.UNKNOWN_COMMAND);
             case Command.Hello greeting -> greetClient(greeting);
+            case Command.ClientOverride override ->
+                Optional.ofNullable(checkAttributes(override.attributes())).ifPresent(this::overrideClient);
+            case Command.ForwardedClient forwarded ->
+                Optional.ofNullable(checkAttributes(forwarded.attributes())).ifPresent(attributes -> {
+                    client.addRelayClient(attributes);
+                    connection.sendReply(Reply.OK);
+                });
             case Command.Chunk nextChunk -> chunk = nextChunk;
             // Without a valid size, the chunk that follows cannot be told from commands.
             case Command.Answered(Reply reply) when reply == Reply.BDAT_SYNTAX -> connection.closeWithReply(reply);
@@ -151,7 +210,8 @@ final class SmtpSession {
             reversePath = mail.reversePath();
         }
         CompletableFuture<Reply> result = new CompletableFuture<>();
-        waitingMessages.awaitTurn(permit, () -> result.completeAsync(() -> openTransaction(mail), Runnable::run));
+        waitingMessages.awaitTurn(
+                client.getPermit(), () -> result.completeAsync(() -> openTransaction(mail), Runnable::run));
         connection.awaitResult(result, this::sendMailReply, result::join);
     }
 
@@ -159,7 +219,8 @@ final class SmtpSession {
         if (transaction == null) {
             recordRefusal(reply, List.of());
         }
-        replyOrShedConnection(reply, reply == Reply.OVERLOADED && permit.countOverloadRefusal());
+        replyOrShedConnection(
+                reply, reply == Reply.OVERLOADED && client.getPermit().countOverloadRefusal());
     }
 
     private void replyOrShedConnection(Reply reply, boolean isShed) {
@@ -174,7 +235,9 @@ final class SmtpSession {
         switch (keyword) {
             case DATA -> {
                 Reply reply = startData();
-                replyOrShedConnection(reply, reply == Reply.MAILBOX_FLOODED && permit.countFloodRefusal());
+                replyOrShedConnection(
+                        reply,
+                        reply == Reply.MAILBOX_FLOODED && client.getPermit().countFloodRefusal());
             }
             case STARTTLS -> startTls();
             case QUIT -> connection.closeWithReply(Reply.CLOSING);
@@ -194,6 +257,7 @@ final class SmtpSession {
                         ? "250-" + settings.hostname() + "\r\n250-PIPELINING\r\n250-SIZE "
                                 + settings.maxMessageSizeBytes()
                                 + (isTlsActive || context.tlsContext().get() == null ? "" : "\r\n250-STARTTLS")
+                                + (client.isTrustedRelay() ? SessionClient.RELAY_EXTENSIONS : "")
                                 + "\r\n250-ENHANCEDSTATUSCODES\r\n250-8BITMIME\r\n250-SMTPUTF8\r\n250 CHUNKING\r\n"
                         : "250 " + settings.hostname() + "\r\n");
     }
@@ -219,13 +283,16 @@ final class SmtpSession {
         if (mail.declaredSizeBytes() > context.settings().maxMessageSizeBytes()) {
             return Reply.MESSAGE_TOO_LARGE;
         }
-        String protocol = mail.isUtf8() ? "UTF8SMTP" : hello.isExtended() || isTlsActive ? "ESMTP" : "SMTP";
-        var client = new TraceHeaders.Client(clientAddress, hello.name(), isTlsActive ? protocol + "S" : protocol);
-        switch (permit.admitMessage(sourceSession, mail.declaredSizeBytes())) {
+        String baseProtocol = context.isLmtp() ? "LMTP" : "SMTP";
+        String protocol = (mail.isUtf8() ? "UTF8" : !context.isLmtp() && (hello.isExtended() || isTlsActive) ? "E" : "")
+                + baseProtocol;
+        var origin = client.describeClient(hello.name(), isTlsActive ? protocol + "S" : protocol);
+        switch (client.getPermit().admitMessage(sourceSession, mail.declaredSizeBytes())) {
             case Admission.Admitted(Upload<Envelope> upload) ->
-                transaction = new MailTransaction(context, client, mail, upload);
+                transaction = new MailTransaction(context, origin, mail, upload, client.findRelayClient());
             case Admission.Refused(OverloadReason reason) -> temporaryRefusal = Reply.fromOverloadReason(reason);
         }
+        client.clearRelayClient();
         return Objects.requireNonNullElse(temporaryRefusal, Reply.SENDER_OK);
     }
 
@@ -238,14 +305,18 @@ final class SmtpSession {
         }
         connection.awaitResult(
                 context.recipientResolver()
-                        .resolveRecipient(address, message.getDeclaredSizeBytes(), permit.getPriority()),
+                        .resolveRecipient(
+                                address,
+                                message.getDeclaredSizeBytes(),
+                                client.getPermit().getPriority()),
                 resolution -> {
                     Reply refusal = resolution.refusal();
                     sendRecipientReply(
                             address,
                             refusal != null
                                     ? refusal
-                                    : message.addRecipient(address, resolution.accounts(), permit::admitLongList));
+                                    : message.addRecipient(
+                                            address, resolution.accounts(), client.getPermit()::admitLongList));
                 },
                 () -> sendRecipientReply(address, Reply.MAILBOX_UNAVAILABLE));
     }
@@ -269,7 +340,9 @@ final class SmtpSession {
         if (transaction == null) {
             return Objects.requireNonNullElse(temporaryRefusal, Reply.NEED_MAIL);
         }
-        return transaction.hasRecipients() ? Reply.CHUNKS_STARTED : Reply.NO_VALID_RECIPIENTS;
+        return transaction.hasRecipients()
+                ? Reply.CHUNKS_STARTED
+                : context.isLmtp() ? Reply.NEED_RECIPIENT : Reply.NO_VALID_RECIPIENTS;
     }
 
     private Reply startData() {
@@ -332,8 +405,10 @@ final class SmtpSession {
     }
 
     private void endChunk(MailTransaction message, boolean isLast) {
-        if (isLast || message.getRefusal() != null) {
+        if (isLast) {
             endMessage(message);
+        } else if (message.getRefusal() != null) {
+            endTransaction(message, 1);
         } else {
             connection.sendReply(Reply.OK);
         }
@@ -357,7 +432,7 @@ final class SmtpSession {
     }
 
     private void scanMessage(MailTransaction message) {
-        if (message.getRefusal() != null || !context.settings().scansBeforeReply()) {
+        if (message.getRefusal() != null || !context.settings().edge().scansBeforeReply() || message.isFromRelay()) {
             endTransaction(message);
             return;
         }
@@ -365,7 +440,7 @@ final class SmtpSession {
             message.applyFindings(findings);
             if (message.getRefusal() != null) {
                 // The scan has used the sender's share, as a commit would.
-                permit.recordCommit(1);
+                client.getPermit().recordCommit(1);
             }
             endTransaction(message);
         };
@@ -375,17 +450,23 @@ final class SmtpSession {
                 () -> findingsHandler.accept(ScannerFindings.getDefaultInstance()));
     }
 
+    /** LMTP has one reply for each accepted RCPT. A message is stored for all recipients or none, so they are equal. */
     private void endTransaction(MailTransaction message) {
+        endTransaction(message, context.isLmtp() ? message.listRecipients().size() : 1);
+    }
+
+    private void endTransaction(MailTransaction message, int replyCount) {
         Reply refusal = message.getRefusal();
         temporaryRefusal = null;
         if (refusal != null) {
             recordRefusal(refusal.getLine().strip() + message.describeScan(), message.listRecipients());
             sendTransactionReply(refusal);
+            connection.sendText(refusal.getLine().repeat(replyCount - 1));
         } else {
             hasUncountedRefusal = false;
             commandCount = 0;
-            permit.recordCommit(message.getMailboxCount());
-            connection.awaitCommit(message.commit());
+            client.getPermit().recordCommit(message.getMailboxCount());
+            connection.awaitCommit(message.commit(), replyCount);
         }
         transaction = null;
     }

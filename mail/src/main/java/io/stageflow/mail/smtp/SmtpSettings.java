@@ -6,8 +6,7 @@ import java.util.List;
 
 /**
  * The settings of an {@link SmtpServer}. {@code hostname} appears in the greeting and in Received headers. Connections
- * from {@code loadBalancers}, and no others, start with a PROXY protocol header. With {@code scansBeforeReply}, the
- * graph's scan stage decides the reply to a message.
+ * from {@code loadBalancers}, and no others, start with a PROXY protocol header.
  */
 public record SmtpSettings(
         InetSocketAddress listenAddress,
@@ -16,7 +15,7 @@ public record SmtpSettings(
         int maxConnectionCount,
         List<IpRange> trustedRelays,
         List<IpRange> loadBalancers,
-        boolean scansBeforeReply) {
+        EdgeSettings edge) {
     public static final long DEFAULT_MAX_MESSAGE_SIZE_BYTES = 50L << 20;
     public static final int DEFAULT_MAX_CONNECTION_COUNT = 10_000;
 
@@ -27,7 +26,14 @@ public record SmtpSettings(
             int maxConnectionCount,
             List<IpRange> trustedRelays,
             List<IpRange> loadBalancers) {
-        this(listenAddress, hostname, maxMessageSizeBytes, maxConnectionCount, trustedRelays, loadBalancers, false);
+        this(
+                listenAddress,
+                hostname,
+                maxMessageSizeBytes,
+                maxConnectionCount,
+                trustedRelays,
+                loadBalancers,
+                EdgeSettings.NONE);
     }
 
     public SmtpSettings {

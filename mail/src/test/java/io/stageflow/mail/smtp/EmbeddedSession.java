@@ -43,11 +43,12 @@ final class EmbeddedSession implements AutoCloseable {
 
     /** The client's address for admission is {@code ::1}. */
     EmbeddedSession(UserDirectory directory, List<IpRange> trustedRelays) {
-        permit = (SenderAdmission.Permit) new SenderAdmission(
-                        new SenderRegistry(trustedRelays, InstantSource.system()), runtime.getSource(), 100, () -> 0)
-                .admitConnection(0, 1);
+        SenderAdmission admission = new SenderAdmission(
+                new SenderRegistry(trustedRelays, InstantSource.system()), runtime.getSource(), 100, () -> 0);
+        permit = (SenderAdmission.Permit) admission.admitConnection(0, 1);
         SessionContext context = SessionContext.createContext(
                 SmtpFixture.createSettings(SmtpFixture.SETTINGS.listenAddress(), MAX_MESSAGE_SIZE_BYTES),
+                admission,
                 runtime,
                 directory,
                 new MailEventLog(Path.of("target", "events")),

@@ -3,6 +3,7 @@ package io.stageflow.mail.smtp;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
@@ -16,12 +17,18 @@ import io.stageflow.mail.TestCertificate;
 import io.stageflow.mail.directory.SyntheticDirectory;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEventLog;
+import io.stageflow.mail.net.IpRange;
+import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.score.ScoreStage;
+import io.stageflow.mail.score.SignatureSet;
+import io.stageflow.mail.score.SpamModel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -61,6 +68,38 @@ public final class SmtpFixture implements AutoCloseable {
                 SmtpSettings.DEFAULT_MAX_CONNECTION_COUNT,
                 List.of(),
                 List.of());
+    }
+
+    static SmtpSettings createSettings(List<IpRange> trustedRelays, EdgeSettings edge) {
+        return new SmtpSettings(
+                SETTINGS.listenAddress(),
+                SETTINGS.hostname(),
+                20_000,
+                SETTINGS.maxConnectionCount(),
+                trustedRelays,
+                List.of(),
+                edge);
+    }
+
+    /** Returns the verdict fields of each stored message. */
+    List<String> listVerdicts() throws IOException {
+        ScoreStage stage = new ScoreStage(SpamModel.loadDefault(), SignatureSet.loadFiles(List.of()));
+        List<String> verdicts = new ArrayList<>();
+        for (var request : runtime.listRequests()) {
+            Delivery delivery = stage.processItem(request.input(), Body.wrap(request.body()));
+            verdicts.add((delivery.getIsJunk() ? "Junk\n" : "INBOX\n")
+                    + delivery.getHeaderPrefix().toStringUtf8());
+        }
+        return verdicts;
+    }
+
+    /** Returns the client's address and HELO name of each stored message. */
+    List<String> listClients() {
+        return runtime.listRequests().stream()
+                .map(request ->
+                        IpRange.fromBytes(request.input().getClientAddress().toByteArray()) + " "
+                                + request.input().getHeloName())
+                .toList();
     }
 
     public static InMemoryRuntime<Envelope> createRuntime() {

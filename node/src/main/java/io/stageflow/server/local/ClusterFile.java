@@ -7,11 +7,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The content of {@code cluster.json}, on which outside tools depend. */
 public record ClusterFile(String domain, long mailboxCount, String imapPassword, List<Node> nodes) {
     /** One node process; the addresses are {@code host:port}. */
-    public record Node(int id, long pid, String smtp, String imap, String http, String dataDir) {}
+    public record Node(
+            int id,
+            long pid,
+            String smtp,
+            String imap,
+            String http,
+            String dataDir,
+            @Nullable String lmtp) {}
 
     static Path getPath(Path directory) {
         return directory.resolve("cluster.json");

@@ -303,7 +303,10 @@ public final class LocalCluster {
                                 layout.getAddress(nodeId, LocalLayout.SMTP),
                                 layout.getAddress(nodeId, LocalLayout.IMAP),
                                 layout.getAddress(nodeId, LocalLayout.HTTP),
-                                getNodePath(nodeId, "").toString()));
+                                getNodePath(nodeId, "").toString(),
+                                layout.settings().containsKey(ApplicationLoader.JAR_KEY)
+                                        ? null
+                                        : layout.getLmtpAddress(nodeId)));
             }
             ClusterFile cluster = new ClusterFile(
                     LocalLayout.DOMAIN, LocalLayout.MAILBOX_COUNT, layout.password(), List.copyOf(nodes.values()));

@@ -48,6 +48,11 @@ public record LocalLayout(
         return "127.0.0.1:" + (getFirstPort(nodeId) + portOffset);
     }
 
+    /** A second loopback address, because the ports of an existing cluster cannot move. */
+    String getLmtpAddress(int nodeId) {
+        return "127.0.0.2:" + (getFirstPort(nodeId) + SMTP);
+    }
+
     int getFirstPort(int nodeId) {
         return basePort + nodeId * PORTS_PER_NODE;
     }
@@ -82,6 +87,7 @@ public record LocalLayout(
         } else {
             properties.put("hostname", "mx" + nodeId + "." + DOMAIN);
             properties.put("smtp.listen", getAddress(nodeId, SMTP));
+            properties.put("lmtp.listen", getLmtpAddress(nodeId));
             properties.put("imap.listen", getAddress(nodeId, IMAP));
             properties.put("tls.certificate_file", CERTIFICATE_FILE);
             properties.put("tls.key_file", KEY_FILE);

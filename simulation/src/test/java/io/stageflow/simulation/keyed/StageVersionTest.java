@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.simulation.SimulatedCluster;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -161,6 +162,12 @@ class StageVersionTest {
             }
         });
         cluster.sendAmounts(-10, 5);
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+        assertThat(cluster.machines.getNode(0).listProblems())
+                .as("problems after the rebuild")
+                .isEmpty();
+
+        cluster.sendAmounts(-10, 10);
         assertThat(cluster.machines.getNode(0).listProblems())
                 .singleElement()
                 .asString()
