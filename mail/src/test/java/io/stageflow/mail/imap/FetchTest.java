@@ -60,9 +60,10 @@ class FetchTest {
     @Test
     void cachedBodyStructureEqualsTheParsedOne() throws IOException {
         fixture.deliverMessage("Content-Type: text/html; name=" + "n".repeat(5_000) + "\n\ntoo long for the cache");
+        fixture.deliverMessage("\nshort");
         ImapFixture.Client reader = fixture.selectInbox();
         String parsed = reader.runCommand("FETCH 1:* (UID BODYSTRUCTURE)");
-        assertThat(fixture.resources.fetchCache.formattedStructures.asMap()).isNotEmpty();
+        assertThat(fixture.resources.fetchCache.formattedStructures.asMap()).hasSize(1);
         assertThat(reader.runCommand("FETCH 1:* (UID BODYSTRUCTURE)")).isEqualTo(parsed);
     }
 
