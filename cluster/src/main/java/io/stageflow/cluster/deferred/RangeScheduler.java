@@ -63,7 +63,10 @@ final class RangeScheduler {
 
     private static final int AGE_PER_OVERLOAD_HOLD = 10;
 
-    /** Under overload, summarized outputs wait until they have this age, or their memory has this fill ratio. */
+    /**
+     * Under overload, summarized outputs wait until they have this age, or their memory has this fill ratio. A burst
+     * thus gets all CPU. A longer overload holds no complete range, because searches read what is not indexed.
+     */
     private static final long MAX_SUMMARY_WAIT_NANOS = RecordPush.RETENTION_NANOS / 2;
 
     private static final double MAX_SUMMARY_FILL_RATIO = 0.6;
@@ -96,6 +99,7 @@ final class RangeScheduler {
     private final SequenceSet failedSequences = new SequenceSet();
     private int rangeLength;
     private boolean isOverloaded;
+    private long overloadStartNanos;
     private long overloadEndNanos;
     private double fillRatio;
 
@@ -123,6 +127,7 @@ final class RangeScheduler {
                 context.environment().getRandom(),
                 context.getNanoTime(),
                 context.outputs().getLastSequence(partitionId));
+        this.overloadStartNanos = context.getNanoTime();
         this.overloadEndNanos = context.getNanoTime();
         this.lastOldSequence = history.getOldestSequence();
     }
@@ -140,6 +145,7 @@ final class RangeScheduler {
     void updateBacklog(long lastSequence, boolean isRefusing) {
         long nowNanos = context.getNanoTime();
         isOverloaded = isRefusing || nowNanos - overloadEndNanos < 0;
+        overloadStartNanos = isOverloaded ? overloadStartNanos : nowNanos;
         coverage.setLastSequence(lastSequence);
         fillRatio = 0;
         if (!coverage.isReady()) {
@@ -276,9 +282,7 @@ final class RangeScheduler {
         recent.removeRange(1, Math.max(lastUnsummarizedSequence, lastExpiredSequence) + 1);
         Urgency urgency = isOverloaded ? Urgency.DUE : Urgency.NORMAL;
         for (Range range = findReadyRange(recent); range != null; range = findReadyRange(recent)) {
-            if (isOverloaded
-                    && recordPush.getFillRatio() < MAX_SUMMARY_FILL_RATIO
-                    && history.getAgeNanos(context.getNanoTime(), range.start()) < MAX_SUMMARY_WAIT_NANOS) {
+            if (isOverloaded && canWait(range)) {
                 break;
             }
             Assignment assignment = new Assignment(range, urgency);
@@ -297,6 +301,14 @@ final class RangeScheduler {
             }
         }
         return true;
+    }
+
+    private boolean canWait(Range summarizedRange) {
+        long nowNanos = context.getNanoTime();
+        return context.recordPush().getFillRatio() < MAX_SUMMARY_FILL_RATIO
+                && history.getAgeNanos(nowNanos, summarizedRange.start()) < MAX_SUMMARY_WAIT_NANOS
+                && (nowNanos - overloadStartNanos < RecordPush.RETENTION_NANOS
+                        || summarizedRange.start() + rangeLength > coverage.getLastSequence() + 1);
     }
 
     /** Like {@link #findNextRange}, but returns null if the range waits for more outputs. */
