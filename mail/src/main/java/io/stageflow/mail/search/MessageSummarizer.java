@@ -36,6 +36,7 @@ public final class MessageSummarizer extends MessageTokenizer implements RepeatF
 
     private final int[] numberBounds = new int[MAX_WORD_BYTES + BLOCK_LENGTH];
     private final int[] wordBounds = new int[AsciiSplitter.BOUNDS_LENGTH];
+    private final int[] otherIndexes = new int[AsciiSplitter.BOUNDS_LENGTH / 2];
     private int plainFieldsLength;
 
     /** A message with {@code maxWordCount} distinct words in its body or in its header gets no summary. */
@@ -147,9 +148,10 @@ public final class MessageSummarizer extends MessageTokenizer implements RepeatF
     public void onFilteredText(char[] text, int offset, int length, RepeatFilter.Words words) {
         byte[] bytes = words.bytes();
         int boundCount = 0;
-        for (int index = 0; index < words.count(); index++) {
-            int start = words.bounds()[2 * index];
-            int end = words.bounds()[2 * index + 1];
+        int otherCount = isFinished() ? 0 : bodyWords.addShortLetterWords(words, otherIndexes);
+        for (int position = 0; position < otherCount; position++) {
+            int start = words.bounds()[2 * otherIndexes[position]];
+            int end = words.bounds()[2 * otherIndexes[position] + 1];
             for (int symbol = findSymbol(bytes, start); symbol < end; symbol = findSymbol(bytes, start)) {
                 wordBounds[boundCount] = start;
                 wordBounds[boundCount + 1] = symbol;

@@ -1,6 +1,7 @@
 package io.stageflow.mail.search;
 
 import io.stageflow.mail.mime.ByteSearch;
+import io.stageflow.mail.mime.RepeatFilter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ import org.apache.lucene.util.BytesRef;
  */
 final class TermList {
     private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+    private static final long LETTER_BITS = 0x4040404040404040L;
     private static final int SHORT_CACHE_BITS = 10;
     private static final int LONG_CACHE_BITS = 9;
 
@@ -75,17 +77,46 @@ final class TermList {
         if (isFull) {
             return;
         }
-        if (wordCount >= longWords.length || shortCount + wordCount >= shortTerms.length) {
-            longWords = ArrayUtil.growNoCopy(longWords, wordCount + 1);
-            shortTerms = ArrayUtil.grow(shortTerms, shortCount + wordCount + 1);
-        }
+        reserveCapacity(wordCount);
         int longWordCount = addShortWords(text, bounds, wordCount);
         for (int position = 0; position < longWordCount; position++) {
             int bound = 2 * longWords[position];
             addLongTerm(text, bounds[bound], Math.min(bounds[bound + 1] - bounds[bound], IndexSchema.MAX_TERM_BYTES));
         }
+    }
+
+    /**
+     * Adds those of {@code words} that consist of up to eight letters, without a search for repeats. Stores the indexes
+     * of the others in {@code otherIndexes}, and counts them.
+     */
+    int addShortLetterWords(RepeatFilter.Words words, int[] otherIndexes) {
+        reserveCapacity(words.count());
+        byte[] text = words.bytes();
+        int[] bounds = words.bounds();
+        long[] terms = shortTerms;
+        int termCount = shortCount;
+        int otherCount = 0;
+        for (int index = 0; index < words.count(); index++) {
+            int start = bounds[2 * index];
+            int unusedBits = Byte.SIZE * (start + Long.BYTES - bounds[2 * index + 1]);
+            long bytes = ByteSearch.readWord(text, start);
+            int isOther = (int) ((-((~bytes & LETTER_BITS) << unusedBits) | unusedBits) >>> 63);
+            terms[termCount] = bytes << unusedBits;
+            termCount += 1 - isOther;
+            otherIndexes[otherCount] = index;
+            otherCount += isOther;
+        }
+        shortCount = termCount;
+        return otherCount;
+    }
+
+    private void reserveCapacity(int wordCount) {
         if (shortCount + longCount >= 2 * maxTermCount) {
             removeRepeats();
+        }
+        if (wordCount >= longWords.length || shortCount + wordCount >= shortTerms.length) {
+            longWords = ArrayUtil.growNoCopy(longWords, wordCount + 1);
+            shortTerms = ArrayUtil.grow(shortTerms, shortCount + wordCount + 1);
         }
     }
 
