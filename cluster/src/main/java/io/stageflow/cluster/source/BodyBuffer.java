@@ -5,7 +5,6 @@ import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -49,7 +48,7 @@ final class BodyBuffer {
         while (bytes.hasRemaining()) {
             // A body that arrives in one write gets its exact size, and is never copied again. A client that has filled
             // a chunk in memory gets the next one at once.
-            long preferredCapacity = 2L * buffer.length;
+            long preferredCapacity = BodyBuffers.selectCapacity(buffer.length, length + bytes.remaining());
             if (spooledLength + length == Body.CHUNK_SIZE_BYTES) {
                 chunks.add(CompletableFuture.supplyAsync(detachChunk(buffers.log::appendChunk), buffers.eventLoop)
                         .thenCompose(Function.identity()));
@@ -169,7 +168,7 @@ final class BodyBuffer {
                 buffers.addFillingBuffer(this);
             }
             memory.addUploadBytes(capacityBytes - buffer.length);
-            buffer = Arrays.copyOf(buffer, capacityBytes);
+            buffer = buffers.replaceArray(buffer, length, capacityBytes);
         }
     }
 }
