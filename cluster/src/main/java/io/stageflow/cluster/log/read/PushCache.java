@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.stageflow.cluster.keyed.proto.PushedRecord;
 import io.stageflow.core.scheduler.Clock;
 import java.util.LinkedHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The records and summaries of a {@link RecordPush} by body reference, oldest first. Owned by the event loop. */
@@ -22,7 +23,7 @@ final class PushCache {
         }
     }
 
-    final long maxBytes;
+    private final LongSupplier maxBytes;
     private final Clock clock;
     private final long retentionNanos;
     private final LinkedHashMap<ByteString, Entry> entries = new LinkedHashMap<>();
@@ -33,7 +34,7 @@ final class PushCache {
      * When full, the cache drops the new entry rather than one younger than {@code retentionNanos}. Entries are used in
      * order, so evicting the oldest would make every read of a backlog a miss.
      */
-    PushCache(Clock clock, long maxBytes, long retentionNanos) {
+    PushCache(Clock clock, LongSupplier maxBytes, long retentionNanos) {
         this.clock = clock;
         this.maxBytes = maxBytes;
         this.retentionNanos = retentionNanos;
@@ -51,7 +52,7 @@ final class PushCache {
         long nowNanos = clock.getNanoTime();
         entries.put(reference, new Entry(pushed, nowNanos, useCount));
         countEntry(pushed, 1);
-        while (sizeBytes > maxBytes) {
+        while (sizeBytes > maxBytes.getAsLong()) {
             Entry oldest = entries.firstEntry().getValue();
             removeEntry(nowNanos - oldest.addedNanos < retentionNanos ? reference : oldest.pushed.getBodyReference());
         }
@@ -84,7 +85,11 @@ final class PushCache {
     }
 
     double getFillRatio() {
-        return (double) sizeBytes / (double) maxBytes;
+        return (double) sizeBytes / (double) maxBytes.getAsLong();
+    }
+
+    long getSizeBytes() {
+        return sizeBytes;
     }
 
     boolean hasSummaries() {

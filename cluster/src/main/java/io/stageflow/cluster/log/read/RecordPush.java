@@ -36,7 +36,7 @@ public final class RecordPush {
     public static final long RETENTION_NANOS = Duration.ofSeconds(15).toNanos();
 
     /** A writer keeps a summary this long for the further partitions that its request may have. */
-    private static final long WRITER_RETENTION_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long WRITER_RETENTION_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** Relaying a larger record costs more CPU than a request that reads it. */
     private static final int MAX_RECORD_SIZE_BYTES = 32 << 10;
@@ -47,6 +47,7 @@ public final class RecordPush {
 
     private final NodeEnvironment environment;
     private final Membership membership;
+    private final long budgetBytes;
     private final PushCache appended;
     private final PushCache received;
 
@@ -59,10 +60,10 @@ public final class RecordPush {
     public RecordPush(NodeEnvironment environment, Membership membership) {
         this.environment = environment;
         this.membership = membership;
-        long budgetBytes = MemoryShare.PUSHED_RECORDS.getBytes(environment);
-        long appendedBytes = budgetBytes / 5;
-        appended = new PushCache(environment.getEventLoop(), appendedBytes, /* retentionNanos= */ 0);
-        received = new PushCache(environment.getEventLoop(), budgetBytes - appendedBytes, RETENTION_NANOS);
+        budgetBytes = MemoryShare.PUSHED_RECORDS.getBytes(environment);
+        appended = new PushCache(environment.getEventLoop(), () -> budgetBytes / 3, /* retentionNanos= */ 0);
+        received =
+                new PushCache(environment.getEventLoop(), () -> budgetBytes - appended.getSizeBytes(), RETENTION_NANOS);
         environment.getMetrics().registerCounter("log_pushed_reads", "Record reads that a pushed record replaced", () ->
                 (double) hitCount);
     }
@@ -150,7 +151,7 @@ public final class RecordPush {
     }
 
     public long getMaxBytesPerRange() {
-        return received.maxBytes / 3;
+        return budgetBytes / 4;
     }
 
     /** Returns a received summary, which stays until {@link #releaseSummary}. */
