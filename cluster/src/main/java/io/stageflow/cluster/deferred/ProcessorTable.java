@@ -79,6 +79,10 @@ final class ProcessorTable {
                         .thenComparingDouble(nodeId -> getCostNanos(nodeId, holderIds.contains(nodeId))));
     }
 
+    boolean hasLocalCredit(Urgency urgency) {
+        return hasCredit(context.environment().getNodeId(), urgency);
+    }
+
     /** Sends {@code request}, which holds a credit of {@code nodeId} until the result completes. */
     CompletableFuture<ProcessRangeResponse> sendRange(int nodeId, ProcessRangeRequest request) {
         Processor processor = getProcessor(nodeId);

@@ -64,12 +64,13 @@ final class RangeScheduler {
     private static final int AGE_PER_OVERLOAD_HOLD = 10;
 
     /**
-     * Under overload, summarized outputs wait until they have this age, or their memory has this fill ratio. A burst
-     * thus gets all CPU. A longer overload holds no complete range, because searches read what is not indexed.
+     * Under overload, summarized outputs wait until they have used this share of their retention or their memory. A
+     * burst thus gets all CPU. A long overload holds no complete range, because searches read what is not indexed.
      */
-    private static final long MAX_SUMMARY_WAIT_NANOS = RecordPush.RETENTION_NANOS / 2;
+    private static final double MAX_IDLE_SUMMARY_SHARE = 0.5;
 
-    private static final double MAX_SUMMARY_FILL_RATIO = 0.6;
+    /** Up to this share, they wait for this node rather than travel to another. */
+    private static final double MAX_QUEUED_SUMMARY_SHARE = 0.75;
 
     /** A range in progress. */
     private static final class Assignment {
@@ -305,10 +306,13 @@ final class RangeScheduler {
 
     private boolean canWait(Range summarizedRange) {
         long nowNanos = context.getNanoTime();
-        return context.recordPush().getFillRatio() < MAX_SUMMARY_FILL_RATIO
-                && history.getAgeNanos(nowNanos, summarizedRange.start()) < MAX_SUMMARY_WAIT_NANOS
-                && (nowNanos - overloadStartNanos < RecordPush.RETENTION_NANOS
-                        || summarizedRange.start() + rangeLength > coverage.getLastSequence() + 1);
+        double usedShare = Math.max(
+                context.recordPush().getFillRatio(),
+                (double) history.getAgeNanos(nowNanos, summarizedRange.start()) / RecordPush.RETENTION_NANOS);
+        boolean isLongOverload = nowNanos - overloadStartNanos >= RecordPush.RETENTION_NANOS;
+        boolean isComplete = summarizedRange.start() + rangeLength <= coverage.getLastSequence() + 1;
+        return (usedShare < MAX_IDLE_SUMMARY_SHARE && !(isLongOverload && isComplete))
+                || (usedShare < MAX_QUEUED_SUMMARY_SHARE && !processors.hasLocalCredit(Urgency.DUE));
     }
 
     /** Like {@link #findNextRange}, but returns null if the range waits for more outputs. */

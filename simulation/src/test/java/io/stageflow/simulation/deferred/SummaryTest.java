@@ -107,16 +107,19 @@ class SummaryTest {
     void overloadDefersOnlyTheOutputsWithoutSummaries() {
         DeferredFixture fixture = new DeferredFixture(1);
         fixture.isOverloaded = true;
-        fixture.emitOutputs(100, 20);
         fixture.pushesSummaries = true;
         fixture.emitOutputs(100, 5);
         assertThat(fixture.sumProcessedCounts()).as("a short overload").isZero();
 
         fixture.emitOutputs(100, 25);
+        assertThat(fixture.sumProcessedCounts()).as("a long overload").isGreaterThan(2800);
+
+        fixture.pushesSummaries = false;
+        fixture.emitOutputs(100, 20);
         fixture.simulation.advanceTime(Duration.ofSeconds(10));
         // One range may have outputs of both kinds.
         assertThat(fixture.sumProcessedCounts()).isBetween(3000L - 64, 3000L + 64);
-        assertThat(fixture.processedCounts[fixture.leaderId]).isGreaterThan(2700);
+        assertThat(fixture.processedCounts[fixture.leaderId]).isEqualTo(fixture.sumProcessedCounts());
         assertThat(fixture.getLeaderMetric("deferred_backlog_items")).isBetween(2000.0 - 64, 2000.0 + 64);
 
         fixture.isOverloaded = false;
