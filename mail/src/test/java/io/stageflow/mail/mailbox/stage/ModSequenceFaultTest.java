@@ -68,6 +68,8 @@ class ModSequenceFaultTest {
         scheduleClients();
         cluster.getSimulation().advanceTime(PHASE_DURATION);
         readAllMailboxes();
+
+        loseTwoDisks();
         assertThat(violations).isEmpty();
         assertThat(comparisonCount).isGreaterThan(100);
     }
@@ -96,6 +98,24 @@ class ModSequenceFaultTest {
                         .contains(4));
         cluster.getSimulation().advanceTime(Duration.ofSeconds(20));
         cluster.runCall(node -> node.getAdministration().declareLost(4));
+        cluster.waitUntilIdle();
+        readAllMailboxes();
+    }
+
+    /** Node 0 has missed the last changes. */
+    private void loseTwoDisks() {
+        cluster.getMachines().getNetwork().setNodeIsolated(0, true);
+        IntStream.range(0, 100).forEach(_ -> scheduleCommand(Duration.ofSeconds(8)));
+        MAILBOXES.forEach(mailbox -> cluster.getSimulation()
+                .schedule(
+                        Duration.ofSeconds(9),
+                        () -> cluster.scheduleClient(Duration.ofSeconds(1), node -> readMailbox(node, mailbox))));
+        cluster.getSimulation().advanceTime(Duration.ofSeconds(12));
+        cluster.getMachines().getNetwork().clearFaults();
+        for (int nodeId : List.of(1, 2)) {
+            cluster.getMachines().getMachine(nodeId).wipeStorage();
+            cluster.getMachines().getMachine(nodeId).start();
+        }
         cluster.waitUntilIdle();
         readAllMailboxes();
     }
