@@ -15,7 +15,8 @@
  * <p>Version 3 checks the conditions of an operation in each of its batches: see {@code CommandConditions}. It also
  * adds the command that sets a floor for a UIDVALIDITY.
  *
- * <p>Version 4 starts where {@code MailboxVersions.hasVersion4} is true.
+ * <p>Version 4 starts where {@code MailboxVersions.hasVersion4} is true. It assigns mod-sequences
+ * ({@code ModSequenceTable}), and opens a folder with one command ({@code FolderOpener}).
  *
  * <p>Version 4 records a large COPY or MOVE before its first batch ({@code RecordedTransfers}), and each imported file
  * ({@code ImportedFileTable}) instead of the absent source UIDs. It replaces fallback verdicts (see
