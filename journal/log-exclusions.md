@@ -11,7 +11,7 @@ Streams need no quorum, because partitions close them one by one.
 
 | Option | Result |
 |---|---|
-| Catch up without a suspected member | Closes a stream without its only copy. Planted as `omit-silent-member` |
+| Catch up without a suspected member | Closes a stream without its only copy. `wipedWriterAndOneMemberDoNotCloseAStreamWithoutItsOnlyCopy` refutes it |
 | A new stream names its holders' processes, which cannot have forgotten anything about it | The first plan, not built. It is sound for that stream, but proves nothing about older ones. B is never repaired, so no old stream closes, A is not replaced, and replays, sweeps and the archive wait. Each restart also changes the streams of all partners |
 | That, and a witness only for the replacement | Unsound, see the last row below |
 | End A's move without a proof that B is complete | A hands its batches over if it returns, but until then reads call a body lost that has a copy, and streams close without it |
@@ -54,7 +54,7 @@ These were found by reading every use of the order of epochs, not by the model.
 | Floors of b4d3e84c | A clock in 1970 would fall below them | The constant bit, instead of a wider random part alone |
 | A floor also closed the streams whose announcement was lost | Their command results would stay | A writer repeats its last eight closed streams |
 | Partners seal streams below the writer's current one | A higher old stream stays open for ever | Heartbeats report it, and the writer opens a stream above it |
-| Streams below the first own one belong to ended processes | An ended process with streams on both sides loses live chunks | Ended streams are those that this process did not create |
+| Streams below the first own one belong to ended processes | An ended process with streams on both sides loses live chunks | Ended streams are those that this process did not create. `CopySweepTest` |
 | The archive | None: it keeps its progress by epoch, and takes only finished records | |
 
 A node without a slot now has an ordinary stream without copysets. The quorum, `askFormerPartners` and command-only ids remain only in `OrderedStreamOpener`, which runs until
@@ -66,3 +66,5 @@ the map has format 7. The next release can delete that class.
 - A pass that omitted an excluded source forgot that source's read error, so a move ended without a hidden only copy. The expected failure of XL1 passed, which showed it.
 - `FullDiskTest` still failed after the log's part, in Raft: a member that cannot write answers no probe, and was demoted only after 10 s. Heartbeats now report failing writes, and the delay is then 3 s.
 - The first version of a planted bug ended the exclusion once the witness was suspected, and none of 40 seeds failed: the call to the witness was still awaiting its timeout.
+- The simulation at first missed `trust-witness-for-records` in 40 seeds, because the second repair pass copied the records once A was back. It now checks, while A is still absent, that a member which
+  reports itself complete has every referenced record of its pairs. 4 of 12 seeds then fail.

@@ -3,12 +3,14 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.log.StreamId;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,6 +65,32 @@ class CopySweepTest {
         assertThat(cluster.getTotalLogSizeBytes())
                 .isBetween(2L * sizeBytes, 2L * sizeBytes + Body.CHUNK_SIZE_BYTES / 2);
         cluster.assertTwoCopies(cluster.awaitElements("a", 1));
+    }
+
+    @Test
+    void keepsTheChunksOfAProcessWhoseEpochsSurroundThoseOfItsSuccessor() {
+        Upload<Integer> upload =
+                cluster.uploadBody(0, writer.getNode().getSource().openSession(), 2 * Body.CHUNK_SIZE_BYTES + 7);
+        StreamId chunkStreamId = getCurrentStream();
+        cluster.simulation.advanceTime(Duration.ofSeconds(30));
+        cluster.runCall(node -> node.getLog().getRecovery().fenceAndScanStream(chunkStreamId));
+        StreamId recordStreamId = getCurrentStream();
+        cluster.runCall(_ -> upload.commit(List.of("a"), 0));
+
+        writer.wipeStorage();
+        writer.shiftWallClock(Duration.ofSeconds(-20));
+        cluster.machines.getNetwork().setNodeIsolated(0, true);
+        writer.start();
+        assertThat(getCurrentStream()).isStrictlyBetween(chunkStreamId, recordStreamId);
+        cluster.machines.getNetwork().setNodeIsolated(0, false);
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        cluster.assertTwoCopies(cluster.awaitElements("a", 1));
+    }
+
+    private StreamId getCurrentStream() {
+        cluster.waitUntil(() -> writer.getNode().getLog().getCurrentStream() != null);
+        return Objects.requireNonNull(writer.getNode().getLog().getCurrentStream());
     }
 
     @Test

@@ -155,10 +155,13 @@ public final class MemberExclusions {
                 .forEach(exclusion ->
                         witnesses.add(new Witness(exclusion.getCopysetId(), exclusion.getWitnessNodeId())));
         for (int copysetId : self.readyCopysetIds) {
-            getCopyset(copysetId).nodeIds().stream()
-                    .map(nodeId -> new Witness(copysetId, nodeId))
-                    .filter(witness -> !listAbsentNodes(witness).isEmpty())
-                    .forEach(witnesses::add);
+            Copyset copyset = getCopyset(copysetId);
+            if (copyset.move() != null || copyset.nodeIds().stream().anyMatch(context.membership()::isSuspected)) {
+                copyset.nodeIds().stream()
+                        .map(nodeId -> new Witness(copysetId, nodeId))
+                        .filter(witness -> !listAbsentNodes(witness).isEmpty())
+                        .forEach(witnesses::add);
+            }
         }
         for (Witness witness : witnesses) {
             if (needsUpdate(witness) && updatingCopysetIds.add(witness.copysetId())) {
