@@ -13,6 +13,12 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.MessageDigest;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -36,10 +42,16 @@ class RspamdPolicyTest {
     @Timeout(300)
     void refusesForgedMailAndExplainsEachVerdict() throws Exception {
         assumeThat(Path.of("/usr/bin/rspamd")).exists();
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("RSA");
+        generator.initialize(1024); // Fits in one string of a TXT record.
+        KeyPair dkimKeys = generator.generateKeyPair();
         int rspamdPort = Ports.findFreePort();
         try (TestDnsServer dns = new TestDnsServer(Map.of(
                         "bank.test", "v=spf1 ip4:192.0.2.1 -all",
                         "_dmarc.bank.test", "v=DMARC1; p=reject",
+                        "key._domainkey.bank.test",
+                                "v=DKIM1; p="
+                                        + encodeBase64(dkimKeys.getPublic().getEncoded()),
                         "shop.test", "v=spf1 ip4:127.0.0.1 -all",
                         "_dmarc.shop.test", "v=DMARC1; p=reject"));
                 ServerSocket clamd = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -59,6 +71,7 @@ class RspamdPolicyTest {
 
             checkRefusals(cluster);
             checkAcceptedMail(cluster);
+            checkSignedMail(cluster, dkimKeys.getPrivate());
             checkRescan(cluster, unscannedId);
         }
     }
@@ -94,6 +107,26 @@ class RspamdPolicyTest {
         assertThat(readInbox(cluster, "user2")).contains("Received: ").doesNotContain("user3");
     }
 
+    /** SPF fails for the client, as after forwarding, so the signature decides. */
+    private static void checkSignedMail(ProductionCluster cluster, PrivateKey key) throws Exception {
+        String from = "From: a@bank.test\r\n";
+        byte[] bodyHash = MessageDigest.getInstance("SHA-256").digest("signed\r\n".getBytes(UTF_8));
+        String field = "DKIM-Signature: v=1; a=rsa-sha256; d=bank.test; s=key; h=from; bh=%s; b="
+                .formatted(encodeBase64(bodyHash));
+        Signature signature = Signature.getInstance("SHA256withRSA");
+        signature.initSign(key);
+        signature.update((from + field).getBytes(UTF_8));
+        String header = field + encodeBase64(signature.sign()) + "\r\n" + from + "\r\n";
+
+        getQueueId(sendContent(cluster, "bank.test", header + "signed", "user5"));
+        assertThat(sendContent(cluster, "bank.test", header + "altered", "user5"))
+                .startsWith("550 5.7.1");
+    }
+
+    private static String encodeBase64(byte[] bytes) {
+        return Base64.getEncoder().encodeToString(bytes);
+    }
+
     private void checkRescan(ProductionCluster cluster, String queueId) throws Exception {
         cluster.waitUntil("failed list-unscanned", result -> result.output().contains(queueId));
         assertThat(cluster.runCommand("trace " + queueId).output()).contains("Junk, UID", "Unknown, scoring failed");
@@ -121,8 +154,14 @@ class RspamdPolicyTest {
         return reply.replaceAll(".* ", "");
     }
 
-    /** Returns the last reply. */
     private static String sendMessage(ProductionCluster cluster, String senderDomain, String text, String... users)
+            throws IOException {
+        return sendContent(
+                cluster, senderDomain, "From: a@" + senderDomain + "\r\nSubject: Test\r\n\r\n" + text, users);
+    }
+
+    /** Returns the last reply. */
+    private static String sendContent(ProductionCluster cluster, String senderDomain, String content, String... users)
             throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getPort(0, "smtp"))) {
             BufferedReader replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
@@ -140,10 +179,7 @@ class RspamdPolicyTest {
             if (!reply.startsWith("354")) {
                 return reply;
             }
-            socket.getOutputStream()
-                    .write("From: a@%s\r\nSubject: Test\r\n\r\n%s\r\n.\r\n"
-                            .formatted(senderDomain, text)
-                            .getBytes(UTF_8));
+            socket.getOutputStream().write((content + "\r\n.\r\n").getBytes(UTF_8));
             return replies.readLine();
         }
     }
