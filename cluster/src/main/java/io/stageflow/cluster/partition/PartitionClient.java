@@ -142,14 +142,14 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
             if (alternativeQuery != null) {
                 keyedCommand.setAlternativeQuery(ByteString.copyFrom(alternativeQuery));
             }
-            return groups.replicateWithDeadline(
-                            partitionId,
-                            PartitionOperation.newBuilder()
-                                    .setCommand(keyedCommand)
-                                    .setFormatVersion(membership.getMap().formatVersion())
-                                    .build()
-                                    .toByteArray(),
-                            TIMEOUT)
+            byte[] operation = PartitionOperation.newBuilder()
+                    .setCommand(keyedCommand)
+                    .setFormatVersion(membership.getMap().formatVersion())
+                    .build()
+                    .toByteArray();
+            return (alternativeQuery == null
+                            ? groups.replicateWithDeadline(partitionId, operation, TIMEOUT)
+                            : groups.replicateOrQuery(partitionId, operation, TIMEOUT))
                     .whenComplete((_, _) -> commandIds.pendingIds.remove(commandId));
         });
     }

@@ -27,6 +27,11 @@ public interface RaftGroups {
      */
     CompletableFuture<byte[]> replicateWithDeadline(int groupId, byte[] operation, Duration timeout);
 
+    /** Like {@link #replicateWithDeadline}, but faster if the leader runs the operation's alternative query. */
+    default CompletableFuture<byte[]> replicateOrQuery(int groupId, byte[] operation, Duration timeout) {
+        return replicateWithDeadline(groupId, operation, timeout);
+    }
+
     /** Runs a linearizable query on the leader (I8). Fails as {@link #replicate} does. */
     CompletableFuture<byte[]> runQuery(int groupId, byte[] query, Duration timeout);
 

@@ -114,12 +114,9 @@ public final class GroupMember {
         return leadership;
     }
 
-    /** Like {@link #replicate}, but runs the state machine's alternative query instead if there is one. */
-    public CompletableFuture<byte @Nullable []> replicateOrQuery(byte[] operation, @Nullable LeaderTime deadline) {
-        byte[] query = deadline == null || getLeadership() == null
-                ? null
-                : callGuarded(() -> state.findAlternativeQuery(operation));
-        return query == null ? replicate(operation, deadline) : runQuery(query, /* confirmsTerm= */ true);
+    /** Returns the query that the state machine wants to run instead of {@code command}. Only a leader has one. */
+    public byte @Nullable [] findAlternativeQuery(byte[] command) {
+        return getLeadership() == null ? null : callGuarded(() -> state.findAlternativeQuery(command));
     }
 
     /** Completes with null if the caller should try again, here or at another leader. */

@@ -5,7 +5,6 @@ import io.stageflow.cluster.raft.RaftMethods;
 import io.stageflow.cluster.raft.proto.GroupRequest;
 import io.stageflow.cluster.raft.proto.LeaderHint;
 import io.stageflow.cluster.rpc.Packet;
-import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
@@ -53,9 +52,8 @@ public final class RequestRouter {
     private static final double MAX_LOOKUP_LATENCY_NANOS = 60e6;
 
     private static final class Request {
-        final RpcMethod<GroupRequest, LeaderHint> method;
+        final RequestKind kind;
         final byte[] payload;
-        final boolean sendsDeadline;
         final long startNanos;
         final long deadlineNanos;
         final CompletableFuture<byte[]> future = new CompletableFuture<>();
@@ -73,16 +71,10 @@ public final class RequestRouter {
         long attemptTimeoutNanos = FIRST_ATTEMPT_TIMEOUT_NANOS;
         long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
 
-        Request(
-                RpcMethod<GroupRequest, LeaderHint> method,
-                byte[] payload,
-                boolean sendsDeadline,
-                long startNanos,
-                Duration timeout) {
-            this.method = method;
-            this.acceptsWitnesses = method.equals(RaftMethods.QUERY);
+        Request(RequestKind kind, byte[] payload, long startNanos, Duration timeout) {
+            this.kind = kind;
+            this.acceptsWitnesses = kind.mayRunAsQuery();
             this.payload = payload;
-            this.sendsDeadline = sendsDeadline;
             this.startNanos = startNanos;
             this.deadlineNanos = startNanos + timeout.toNanos();
         }
@@ -147,15 +139,9 @@ public final class RequestRouter {
                         .orElse(leaderId);
     }
 
-    /** With {@code sendsDeadline}, no leader accepts the request after {@code timeout}. */
-    public CompletableFuture<byte[]> submitRequest(
-            RpcMethod<GroupRequest, LeaderHint> method,
-            int groupId,
-            byte[] payload,
-            Duration timeout,
-            boolean sendsDeadline) {
+    public CompletableFuture<byte[]> submitRequest(RequestKind kind, int groupId, byte[] payload, Duration timeout) {
         Route route = getRoute(groupId);
-        Request request = new Request(method, payload, sendsDeadline, eventLoop.getNanoTime(), timeout);
+        Request request = new Request(kind, payload, eventLoop.getNanoTime(), timeout);
         request.attemptTimeoutNanos = Math.max(request.attemptTimeoutNanos, timeout.toNanos() / 2);
         route.pendingRequests.add(request);
         activeRoutes.add(route);
@@ -283,7 +269,7 @@ public final class RequestRouter {
         if (request.receiverId != request.targetId) {
             message.setRelayTimeoutNanos(timeout.toNanos());
         }
-        if (request.sendsDeadline) {
+        if (request.kind.hasDeadline()) {
             message.setDeadline(route.leaderClock.convertDeadline(request.deadlineNanos));
         }
         WitnessChecks.Check check = request.acceptsWitnesses && receiverId == request.targetId
@@ -293,7 +279,10 @@ public final class RequestRouter {
         Futures.handleResult(
                 context.environment,
                 context.rpc.call(
-                        receiverId, request.method, new Packet<>(message.build(), List.of(request.payload)), timeout),
+                        receiverId,
+                        request.kind.getMethod(),
+                        new Packet<>(message.build(), List.of(request.payload)),
+                        timeout),
                 response -> {
                     if (response.message().hasTime()) {
                         route.leaderClock =

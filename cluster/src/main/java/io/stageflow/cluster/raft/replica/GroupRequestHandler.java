@@ -44,14 +44,7 @@ final class GroupRequestHandler {
 
     void registerHandlers() {
         Rpc rpc = context.rpc;
-        rpc.registerHandler(RaftMethods.REPLICATE, (_, request) -> {
-            LeaderTime deadline =
-                    request.message().hasDeadline() ? request.message().getDeadline() : null;
-            return serveRequest(
-                    RaftMethods.REPLICATE,
-                    request,
-                    (member, operation) -> member.replicateOrQuery(operation, deadline));
-        });
+        rpc.registerHandler(RaftMethods.REPLICATE, (_, request) -> serveOperation(request));
         rpc.registerHandler(RaftMethods.QUERY, (_, request) -> serveQuery(request));
         rpc.registerHandler(
                 RaftMethods.FIND_LEADER,
@@ -59,6 +52,20 @@ final class GroupRequestHandler {
                         createResponse(request.message().getGroupId(), null)));
         rpc.registerHandler(RaftMethods.PROBE, (_, request) -> answerProbe(request.message()));
         rpc.registerHandler(RaftMethods.READ_STATE, (senderId, request) -> readState(senderId, request.message()));
+    }
+
+    private CompletableFuture<Packet<LeaderHint>> serveOperation(Packet<GroupRequest> request) {
+        LeaderTime deadline =
+                request.message().hasDeadline() ? request.message().getDeadline() : null;
+        Replica replica = replicas.get(request.message().getGroupId());
+        GroupMember localMember = replica == null ? null : replica.getMember();
+        byte[] query = deadline == null || localMember == null
+                ? null
+                : localMember.findAlternativeQuery(request.attachments().getFirst());
+        return query != null
+                ? serveQuery(new Packet<>(request.message(), List.of(query)))
+                : serveRequest(
+                        RaftMethods.REPLICATE, request, (member, operation) -> member.replicate(operation, deadline));
     }
 
     private CompletableFuture<Packet<LeaderHint>> serveQuery(Packet<GroupRequest> request) {

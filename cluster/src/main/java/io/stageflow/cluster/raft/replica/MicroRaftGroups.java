@@ -14,6 +14,7 @@ import io.stageflow.cluster.raft.ReplicaStatus;
 import io.stageflow.cluster.raft.group.Leadership;
 import io.stageflow.cluster.raft.group.LeadershipBalancer;
 import io.stageflow.cluster.raft.group.RaftContext;
+import io.stageflow.cluster.raft.group.RequestKind;
 import io.stageflow.cluster.raft.group.RequestRouter;
 import io.stageflow.cluster.raft.proto.AppendEntries;
 import io.stageflow.cluster.raft.proto.GroupMessage;
@@ -129,26 +130,31 @@ public final class MicroRaftGroups implements RaftGroups {
 
     @Override
     public CompletableFuture<byte[]> replicate(int groupId, byte[] operation, Duration timeout) {
-        return submitOperation(groupId, operation, timeout, /* sendsDeadline= */ false);
+        return submitOperation(groupId, operation, timeout, RequestKind.OPERATION);
     }
 
     @Override
     public CompletableFuture<byte[]> replicateWithDeadline(int groupId, byte[] operation, Duration timeout) {
-        return submitOperation(groupId, operation, timeout, /* sendsDeadline= */ true);
+        return submitOperation(groupId, operation, timeout, RequestKind.COMMAND);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> replicateOrQuery(int groupId, byte[] operation, Duration timeout) {
+        return submitOperation(groupId, operation, timeout, RequestKind.COMMAND_OR_QUERY);
     }
 
     private CompletableFuture<byte[]> submitOperation(
-            int groupId, byte[] operation, Duration timeout, boolean sendsDeadline) {
+            int groupId, byte[] operation, Duration timeout, RequestKind kind) {
         if (operation.length > MAX_OPERATION_SIZE_BYTES) {
             throw new IllegalArgumentException("operation has sizeBytes=%d, above the limit of %d"
                     .formatted(operation.length, MAX_OPERATION_SIZE_BYTES));
         }
-        return router.submitRequest(RaftMethods.REPLICATE, groupId, operation, timeout, sendsDeadline);
+        return router.submitRequest(kind, groupId, operation, timeout);
     }
 
     @Override
     public CompletableFuture<byte[]> runQuery(int groupId, byte[] query, Duration timeout) {
-        return router.submitRequest(RaftMethods.QUERY, groupId, query, timeout, /* sendsDeadline= */ false);
+        return router.submitRequest(RequestKind.QUERY, groupId, query, timeout);
     }
 
     @Override

@@ -38,6 +38,24 @@ class FolderOpenerTest {
         assertThat(selection.getState().getLastClaimedUid()).isEqualTo(1);
     }
 
+    @Test
+    void openingWithoutAWriteTakesOneRoundTrip() {
+        GraphSimulation<Delivery> cluster = new SimulatedMailboxes(1, 3).cluster;
+        cluster.runCall(node -> openInbox(node, MAILBOX, true));
+        cluster.waitUntilIdle();
+        Duration delay = Duration.ofMillis(10);
+        for (int link = 0; link < 9; link++) {
+            cluster.getMachines().getNetwork().setLinkDelay(link / 3, link % 3, delay);
+        }
+        for (String mailbox : List.of("a", "b", "c", "d", "e", "f")) {
+            cluster.runCall(node -> openInbox(node, mailbox, true));
+            long startNanos = cluster.getMachines().getSimulation().getNanoTime();
+            cluster.runCall(node -> openInbox(node, mailbox, true));
+            assertThat(cluster.getMachines().getSimulation().getNanoTime() - startNanos)
+                    .isLessThan(3 * delay.toNanos());
+        }
+    }
+
     /** No Raft operation can commit while all disks are stalled. */
     private static MailboxReply openWithoutWrites(GraphSimulation<Delivery> cluster, boolean claimsRecent) {
         cluster.getMachines().listMachines().forEach(machine -> machine.setDiskStalled(true));
