@@ -1,12 +1,12 @@
 package io.stageflow.cluster.io;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.stageflow.core.metrics.Metrics;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -62,12 +62,18 @@ public final class FileDisk implements Disk {
                     ? cachedFile
                     : new DirectAppendFile(
                             cachedFile,
-                            new ChannelFile(
-                                    this, FileChannel.open(file, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)),
+                            new ChannelFile(this, FileChannel.open(file, StandardOpenOption.WRITE, findDirectOption())),
                             bypassesCache);
-        } catch (IOException | UnsupportedOperationException _) {
+        } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
             return cachedFile; // Not every file system has O_DIRECT.
         }
+    }
+
+    /** The compiler warns of any reference to this class, and that warning cannot be suppressed. */
+    private static OpenOption findDirectOption() throws ReflectiveOperationException {
+        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                .getField("DIRECT")
+                .get(null);
     }
 
     @Override

@@ -64,6 +64,7 @@ final class FieldInverter {
     private long prefetchSum;
 
     /** Adds the {@link TermList} at the position of the padded {@code source} to the current document. */
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer of a summary wraps an array from its start.
     void addEncodedTerms(ByteBuffer source) {
         stepCount = 0;
         TermList.decodeTerms(source, this::addRun);

@@ -95,6 +95,7 @@ final class HeaderColumn {
     }
 
     /** Appends the encoded values at the position of {@code source} to {@code target}, and advances the position. */
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer of a summary wraps an array from its start.
     static void decodeValues(ByteBuffer source, BytesRefBuilder target) {
         int length = source.getChar();
         target.append(source.array(), source.position(), length);

@@ -13,6 +13,7 @@ import org.apache.lucene.util.BytesRef;
  * Collects the terms of one field of one message. Direct-mapped caches drop most repeats; the list may have the others.
  * The package documentation has the encoding. Not thread-safe.
  */
+@SuppressWarnings("ByteBufferBackingArray") // The buffer of a summary wraps an array from its start.
 final class TermList {
     private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
     private static final long LETTER_BITS = 0x4040404040404040L;
