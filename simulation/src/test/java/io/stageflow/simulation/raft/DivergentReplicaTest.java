@@ -51,17 +51,12 @@ class DivergentReplicaTest {
         int nodeId = (cluster.nodes.getNode(0).groups().getLeaderHint(GROUP_ID) + offsetFromLeader) % 3;
         overwriteSequence(nodeId, 100);
         replicateOperation();
-        cluster.simulation.advanceTime(Duration.ofSeconds(20));
+        assertReadsReturn(nodeId, 1);
         assertAllReplicasServe(1);
 
         overwriteSequence(nodeId, 1, 100);
         replicateOperation();
-        cluster.simulation.advanceTime(Duration.ofSeconds(1));
-
-        for (int step = 0; step < 100; step++) {
-            assertThat(readSequence(nodeId)).isEqualTo(2);
-            cluster.simulation.advanceTime(Duration.ofMillis(200));
-        }
+        assertReadsReturn(nodeId, 2);
         assertThat(listServingNodeIds()).hasSize(2).doesNotContain(nodeId);
 
         // The replica still votes, and stores the entries of the other.
@@ -83,6 +78,15 @@ class DivergentReplicaTest {
 
         replicateOperation();
         assertThat(listServingNodeIds()).hasSize(3);
+    }
+
+    /** Allows the members one second to compare their checksums, and then reads for 20 s. */
+    private void assertReadsReturn(int nodeId, long sequence) {
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+        for (int step = 0; step < 100; step++) {
+            assertThat(readSequence(nodeId)).isEqualTo(sequence);
+            cluster.simulation.advanceTime(Duration.ofMillis(200));
+        }
     }
 
     private void assertAllReplicasServe(long sequence) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.simulation.SimulatedMachine;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -114,6 +115,24 @@ class LoadedGroupTest {
         cluster.simulation.advanceTime(Duration.ofSeconds(10));
 
         assertReplicasHaveAllOperations();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB12", message = "replicas with a wrong result")
+    void leaderThatDivergesUnderLoadIsOutvoted() {
+        loadNodes();
+        overwriteEntry(getMember(0), LAST_SEQUENCE_KEY, 100);
+        for (int count = 0; count < 100; count++) {
+            replicateOperation();
+            cluster.simulation.advanceTime(OPERATION_INTERVAL);
+        }
+
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+
+        assertThat(cluster.listStates(GROUP_ID))
+                .extracting(state -> SequenceStateMachine.findSequence(state, lastOperationId))
+                .as("replicas with a wrong result")
+                .containsOnly(lastOperationId);
     }
 
     private void assertReplicasHaveAllOperations() {
