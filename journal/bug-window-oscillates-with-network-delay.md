@@ -1,6 +1,8 @@
-# The admission window oscillates with network delay (KB23, open)
+# The admission window oscillates with network delay (KB23)
 
 Found by the developers: [a real surge](network-delay.md) had 71% of peak with 200 ms on every link, and 51% with 400 ms.
+
+**Fixed in the simulation** by [waiting at MAIL](waiting-at-mail.md). The rest of this entry describes the state before that.
 
 ## Test
 

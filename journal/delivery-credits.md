@@ -83,7 +83,8 @@ One real run each, on four or five nodes of 0.4 cores with data on tmpfs, at an 
 
 ## Limits
 
-- Around a long pause of one node, the others refused 120 recipients. Probably the resumed leader published a limit before it learned of its successor.
+- Around a long pause of one node, the others refused 120 recipients. A trace in the simulation showed the resumed leader publishing a rate of 0 for three partitions, which their new leaders overrode after 0.1 s.
+  It needs operations in flight at the pause, and a timer that runs before the sockets are read: 2 of 23 onsets. A leader now starts no limit for 0.5 s after a gap of 1 s (`PausedNodeTest`).
 - While a leader runs b4d3e84c, it publishes no limit and overrides none.
 - Preference is a second of credit. A writer with far less than one delivery a second cannot tell senders apart, so in a large cluster a limited partition refuses almost at random.
 - Nodes get equal parts. With one entry node among 300, the rate needs eight doublings to reach it.

@@ -60,6 +60,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     private final Runnable wakeup = this::runNextTask;
     private boolean isAlive = true;
     private boolean isPaused;
+    private final PauseMeter pauseMeter;
     private boolean isMeterScheduled;
     private boolean isDiskStalled;
     private boolean isWakeupScheduled;
@@ -74,6 +75,10 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
         this.nanoTimeOrigin = random.nextLong(-1L << 50, 1L << 50);
         this.sharedCores = machine.sharesCores ? new SharedCores(simulation, this, machine.coreCount) : null;
         executors.add(new SimulatedExecutor(simulation, this, machine.coreCount, () -> 0, () -> isPaused));
+        this.pauseMeter = new PauseMeter(simulation, METER_INTERVAL, runShare -> {
+            loadMonitor.starvation.recordRunShare(runShare);
+            loadMonitor.starvation.evaluate(getNanoTime());
+        });
         this.store = WriteBackStore.create(machine.getKeyValueStore(), this);
         reportAvailableCores();
     }
@@ -265,6 +270,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     }
 
     void setPaused(boolean isPaused) {
+        pauseMeter.setPaused(isPaused);
         this.isPaused = isPaused;
         scheduleWakeup();
         executors.forEach(SimulatedExecutor::startThreads);

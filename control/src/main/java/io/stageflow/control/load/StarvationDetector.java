@@ -31,6 +31,7 @@ public final class StarvationDetector {
     private volatile boolean isStarved;
     private volatile boolean isBacklogged;
     private double availableCores;
+    private double runShare = 1;
     private double quotaUtilization;
     private double expectedCores;
     private long loopDelayNanos;
@@ -56,7 +57,7 @@ public final class StarvationDetector {
 
     /** Returns the last measurement, or 0 if there is none. */
     public synchronized double getAvailableCores() {
-        return availableCores;
+        return runShare * availableCores;
     }
 
     /**
@@ -88,6 +89,19 @@ public final class StarvationDetector {
         this.isWaitingForCpu = isWaitingForCpu;
     }
 
+    /**
+     * Records the share of a recent interval in which the process was not paused. The CPU is idle during a pause, so it
+     * counts as available in {@link #recordCpu}.
+     */
+    public synchronized void recordRunShare(double runShare) {
+        this.runShare = runShare;
+    }
+
+    /** Whether the last {@link #recordRunShare} was low enough to prolong starvation. */
+    public synchronized boolean isMostlyPaused() {
+        return runShare < END_CORE_RATIO;
+    }
+
     /** A quota that is too small needs no second measurement. */
     public synchronized void recordQuota(long nowNanos, double quotaCores) {
         if (isLoopLate(nowNanos) && quotaCores < ONSET_CORE_RATIO * expectedCores) {
@@ -110,14 +124,18 @@ public final class StarvationDetector {
 
     public synchronized void evaluate(long nowNanos) {
         boolean isLate = isLoopLate(nowNanos);
-        if (availableCores > 0 && availableCores < END_CORE_RATIO * expectedCores) {
+        double cores = getAvailableCores();
+        if (cores > 0 && cores < END_CORE_RATIO * expectedCores) {
             lastShortageNanos = nowNanos;
         }
-        if (isLate || isBacklogged || quotaUtilization > BUSY_UTILIZATION) {
+        if (isLate || isBacklogged || isMostlyPaused() || quotaUtilization > BUSY_UTILIZATION) {
             lastBusyNanos = nowNanos;
         }
         boolean hadCause = hasCause;
-        hasCause = isLate && isWaitingForCpu && availableCores > 0 && availableCores < ONSET_CORE_RATIO * expectedCores;
+        hasCause = isLate
+                && (isWaitingForCpu || runShare < ONSET_CORE_RATIO)
+                && cores > 0
+                && cores < ONSET_CORE_RATIO * expectedCores;
         causeStartNanos = hadCause ? causeStartNanos : nowNanos;
         isStarved = isStarved
                 ? nowNanos - lastShortageNanos < RECOVERY_NANOS && nowNanos - lastBusyNanos < STARVATION_HOLD_NANOS

@@ -25,6 +25,19 @@ class StarvationDetectorTest {
     }
 
     @Test
+    void lastsWhileTheProcessIsMostlyPaused() {
+        detector.setWaitingForCpu(false);
+        detector.recordCpu(1, 0);
+        detector.recordRunShare(0.4);
+        assertThat(runTicks(50, LATE_NANOS)).isFalse();
+        detector.recordRunShare(0.1);
+        assertThat(runTicks(4, LATE_NANOS)).isTrue();
+        assertThat(runTicks(100, 0)).isTrue();
+        detector.recordRunShare(1);
+        assertThat(runTicks(5, 0)).isFalse();
+    }
+
+    @Test
     void detectsAQuotaAtOnceWhileTheEventLoopRunsNoTimer() {
         detector.recordCpu(1, 1);
         runTicks(5, 0);

@@ -28,6 +28,9 @@ final class CpuMeter {
     /** The interval of the measurements while the event loop of a node that is not starved yet is late. */
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
+    /** A process that runs for a shorter time between its pauses seems to run for this long. */
+    private static final Duration PROBE_SLEEP = Duration.ofMillis(10);
+
     private static final double MIN_STARVED_WAIT_SHARE = 0.5;
 
     private record Sample(long timeNanos, Set<String> cpuNames, long idleTicks, long processTicks) {}
@@ -55,12 +58,7 @@ final class CpuMeter {
 
     /** Starts to report to the {@link LoadMonitor}. Called on the event loop. */
     void start(NodeEnvironment environment) {
-        try {
-            eventLoopThreadId = Integer.parseInt(
-                    Path.of("/proc/thread-self").toRealPath().getFileName().toString());
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-        }
+        eventLoopThreadId = ThreadStatus.readCurrentThreadId();
         ThreadPriorities priorities = new ThreadPriorities();
         Thread.ofPlatform().name("cpu-meter").daemon().start(() -> reportRepeatedly(environment, priorities));
     }
@@ -138,7 +136,30 @@ final class CpuMeter {
                         isStarved ? "refuses" : "again serves",
                         (float) starvation.getAvailableCores());
             }
-            LockSupport.parkNanos(isStarved ? nextSampleNanos - System.nanoTime() : POLL_INTERVAL.toNanos());
+            long wakeUpNanos = isStarved ? nextSampleNanos : System.nanoTime() + POLL_INTERVAL.toNanos();
+            boolean mayBePaused = isStarved ? starvation.isMostlyPaused() : starvation.isLoopLate(nowNanos);
+            starvation.recordRunShare(mayBePaused ? measureRunShare() : 1);
+            LockSupport.parkNanos(wakeUpNanos - System.nanoTime());
+        }
+    }
+
+    /**
+     * Sleeps for at least {@code POLL_INTERVAL}, and returns the share of that time in which the process was not
+     * paused, as by a signal, a freezer or the garbage collector. Waiting for a CPU is no pause.
+     */
+    double measureRunShare() {
+        try {
+            int threadId = ThreadStatus.readCurrentThreadId();
+            long runNanos = -limits.readWaitNanos(threadId);
+            long startNanos = System.nanoTime();
+            do {
+                LockSupport.parkNanos(PROBE_SLEEP.toNanos());
+                runNanos += PROBE_SLEEP.toNanos();
+            } while (System.nanoTime() - startNanos < POLL_INTERVAL.toNanos());
+            long elapsedNanos = System.nanoTime() - startNanos;
+            return Math.clamp((double) (runNanos + limits.readWaitNanos(threadId)) / (double) elapsedNanos, 0, 1);
+        } catch (IOException | UncheckedIOException _) {
+            return 1; // measureCpu reports the same failure.
         }
     }
 

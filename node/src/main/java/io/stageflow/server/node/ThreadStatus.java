@@ -2,6 +2,7 @@ package io.stageflow.server.node;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,15 @@ record ThreadStatus(String name, int niceValue, long cpuTicks) {
     private static final int USER_TIME_INDEX = 11;
     private static final int SYSTEM_TIME_INDEX = 12;
     private static final int NICE_INDEX = 16;
+
+    static int readCurrentThreadId() {
+        try {
+            return Integer.parseInt(
+                    Path.of("/proc/thread-self").toRealPath().getFileName().toString());
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
 
     /** Returns no thread if the process has no file descriptor left. */
     static List<Integer> listThreadIds(Path processDirectory) {

@@ -21,8 +21,7 @@ class NiceValuesTest {
         assumeTrue(callOnThread("probe", NiceValues::raiseCurrentThread), "RLIMIT_NICE is below 32");
 
         int niceValue = callOnThread(threadName, () -> {
-            int threadId =
-                    Integer.parseInt(THREAD_DIRECTORY.toRealPath().getFileName().toString());
+            int threadId = ThreadStatus.readCurrentThreadId();
             NiceValues.raiseNewThreads(Map.of(threadId, ThreadStatus.readStatus(THREAD_DIRECTORY)));
             return ThreadStatus.readStatus(THREAD_DIRECTORY).niceValue();
         });

@@ -24,13 +24,15 @@ class PausedNodeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2000,1000", "450,50"})
-    void repeatedPausesDelayNoDeliveryForLong(long pauseMillis, long runMillis) {
+    @CsvSource({"2000,1000,0", "450,50,1"})
+    void repeatedPausesDelayNoDeliveryForLong(long pauseMillis, long runMillis, int expectedStarvedCount) {
         pauseRepeatedly(Duration.ofMillis(pauseMillis), Duration.ofMillis(runMillis));
         LoadFixture.Period period = fixture.runLoad(REQUEST_RATE, 12);
 
         assertThat(period.getAdmittedShare(_ -> true)).isEqualTo(1);
         assertThat(LoadFixture.computePercentile(period.deliveryMillis, 1)).isLessThan(3_000);
+        assertThat(fixture.cluster.sumMetric("raft_node_slow")).isEqualTo(1);
+        assertThat(fixture.cluster.sumMetric("node_cpu_starved")).isEqualTo(expectedStarvedCount);
     }
 
     @Test
