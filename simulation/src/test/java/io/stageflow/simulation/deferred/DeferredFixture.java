@@ -317,6 +317,9 @@ final class DeferredFixture {
         public void setDemotionDelay(Duration demotionDelay) {}
 
         @Override
+        public void treatNodesAsLoaded() {}
+
+        @Override
         public List<Integer> listLocalGroups() {
             return memberIds.contains(environment.getNodeId()) ? List.of(0) : List.of();
         }

@@ -101,7 +101,7 @@ final class RaftCluster {
                 new MapStateMachine());
         groups.setDemotionDelay(demotionDelay);
         if (areNodesLoaded) {
-            membership.getPeerHealth().setMinLoadedUtilization(0);
+            groups.treatNodesAsLoaded();
         }
         groups.start();
         membership.startHeartbeats();
@@ -142,8 +142,7 @@ final class RaftCluster {
     /** From now on, leaders batch the entries of one follower, and followers store the leader's writes. */
     void treatNodesAsLoaded() {
         areNodesLoaded = true;
-        nodes.listRunningNodes()
-                .forEach(node -> node.membership().getPeerHealth().setMinLoadedUtilization(0));
+        nodes.listRunningNodes().forEach(node -> node.groups().treatNodesAsLoaded());
     }
 
     void setDemotionDelay(Duration delay) {

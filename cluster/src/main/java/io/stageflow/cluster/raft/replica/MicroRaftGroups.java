@@ -124,6 +124,11 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     @Override
+    public void treatNodesAsLoaded() {
+        context.treatNodesAsLoaded();
+    }
+
+    @Override
     public void setDemotionDelay(Duration demotionDelay) {
         context.partnerAbsences.setDemotionDelay(demotionDelay);
     }
