@@ -109,6 +109,10 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         return channel.eventLoop();
     }
 
+    void relaySession(int nodeIdOffset, String loginCommand) {
+        SessionRelay.relaySession(channel, this, nodeIdOffset, loginCommand);
+    }
+
     InetAddress getClientAddress() {
         return clientAddress;
     }
