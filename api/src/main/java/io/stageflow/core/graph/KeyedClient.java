@@ -18,11 +18,6 @@ public interface KeyedClient {
                 .thenApply(result -> CallEncoding.decodeResult(command, result));
     }
 
-    /** Prototype: the id of the key's probable leader, minus that of this node. */
-    default int getLeaderOffset(String key) {
-        return 0;
-    }
-
     /** Runs {@link KeyedStage#runQuery} as a linearizable read. */
     CompletableFuture<byte[]> runQuery(String key, byte[] query);
 

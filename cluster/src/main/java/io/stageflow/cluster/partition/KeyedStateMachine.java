@@ -67,13 +67,6 @@ public final class KeyedStateMachine implements GroupStateMachine {
     private final int codeFingerprint;
     private @Nullable ClusterVersions clusterVersions;
     private long duplicateCount;
-
-    /** Prototype, for one core. It misses a state transfer, a replay and a restart. */
-    private final long[] keyVersions = new long[1 << 16];
-
-    private final long versionBase = ((long) System.identityHashCode(this) << 32)
-            + ProcessHandle.current().pid() * (1L << 40);
-
     private volatile long copyEpochMicros;
 
     /** {@code partitioning} is that of any map of the cluster: results depend only on its root count. */
@@ -98,10 +91,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
      * Sets the receiver of the keys that an operation may have changed. It is called after the operation is written.
      */
     void setChangeListener(Consumer<String> changeListener) {
-        applier.changeListener = key -> {
-            keyVersions[Math.floorMod(key.hashCode(), keyVersions.length)]++;
-            changeListener.accept(key);
-        };
+        applier.changeListener = changeListener;
     }
 
     /** Returns the stage's result, or no bytes if it throws. */
@@ -299,16 +289,6 @@ public final class KeyedStateMachine implements GroupStateMachine {
             return Objects.requireNonNullElse(
                     OutcomeTable.readOutcome(state, query.getKey(), query.getOutcomeToken()), NO_RESULT);
         }
-        if (query.hasKnownVersion() && getReplayId(state) == 0) {
-            long version =
-                    versionBase + keyVersions[Math.floorMod(query.getKey().hashCode(), keyVersions.length)];
-            return (version == query.getKnownVersion()
-                            ? CommandResult.newBuilder()
-                            : applier.runQuery(state, query).toBuilder())
-                    .setVersion(version)
-                    .build()
-                    .toByteArray();
-        }
         return query.hasKey() && getReplayId(state) == 0
                 ? applier.runQuery(state, query).toByteArray()
                 : NO_RESULT;
@@ -326,13 +306,6 @@ public final class KeyedStateMachine implements GroupStateMachine {
                 .setKey(command.getKey())
                 .setQuery(command.getAlternativeQuery())
                 .build();
-        if (command.hasKnownVersion()) {
-            query = query.toBuilder().setKnownVersion(command.getKnownVersion()).build();
-            if (command.getKnownVersion()
-                    == versionBase + keyVersions[Math.floorMod(query.getKey().hashCode(), keyVersions.length)]) {
-                return query.toByteArray();
-            }
-        }
         // The repetition of an applied command must get the stored result.
         return applier.needsCommand(state, query)
                         || state.get(createCommandKey(command.getStream(), command.getCommandId())) != null

@@ -24,24 +24,19 @@ import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyDirectory;
 import io.stageflow.core.graph.KeyedClient;
-import io.stageflow.core.graph.ReadDesign;
 import io.stageflow.core.graph.StageFailureException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +57,6 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
     private final String stageName;
     private final Map<String, Set<String>> laterStageNamesByVertex;
     private final int nodeId;
-    private final Map<KeyedQuery, byte[]> resultCache = new ConcurrentHashMap<>();
 
     /** Owned by the event loop, and shared by the clients of all stages. */
     private final Map<Integer, CommandIds> commandIdsByPartition;
@@ -115,55 +109,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
 
     @Override
     public CompletableFuture<byte[]> runQueryOrCommand(String key, byte[] query, byte[] command) {
-        return usesCache()
-                ? runCached(key, query, version -> sendCommand(key, command, query, version))
-                : sendCommand(key, command, query);
-    }
-
-    private boolean usesCache() {
-        return ReadDesign.getCurrent(eventLoop.getEpochMillis()) == ReadDesign.VALIDATED_CACHE;
-    }
-
-    /** Prototype. An unchanged key gives the empty result, and the version is in the last eight bytes of any. */
-    private CompletableFuture<byte[]> runCached(
-            String key, byte[] query, LongFunction<CompletableFuture<byte[]>> request) {
-        KeyedQuery cacheKey = createQuery(key, query);
-        byte[] cached = resultCache.get(cacheKey);
-        long knownVersion = cached == null ? 0 : ByteBuffer.wrap(cached).getLong(cached.length - Long.BYTES);
-        return request.apply(knownVersion).thenApply(reply -> {
-            long version = ByteBuffer.wrap(reply).getLong(reply.length - Long.BYTES);
-            byte[] result = cached != null && version == knownVersion ? cached : reply;
-            if (version != 0 && result.length < 4096) {
-                if (resultCache.size() > 10_000) {
-                    resultCache.clear();
-                }
-                resultCache.put(cacheKey, result);
-            }
-            return Arrays.copyOf(result, result.length - Long.BYTES);
-        });
-    }
-
-    private static CompletableFuture<byte[]> appendVersion(CompletableFuture<byte[]> reply) {
-        return reply.thenApply(encoded -> {
-            CommandResult result = Codec.decodeTrusted(CommandResult::parseFrom, encoded);
-            return !result.hasResult() && result.getVersion() == 0
-                    ? encoded
-                    : result.toBuilder()
-                            .setResult(result.getResult()
-                                    .concat(ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES)
-                                            .putLong(result.getVersion())
-                                            .array())))
-                            .build()
-                            .toByteArray();
-        });
-    }
-
-    @Override
-    public int getLeaderOffset(String key) {
-        return CompletableFuture.supplyAsync(
-                                () -> groups.getLeaderHint(membership.getMap().findPartitionId(key)), eventLoop)
-                        .join()
-                - nodeId;
+        return sendCommand(key, command, query);
     }
 
     @Override
@@ -172,11 +118,6 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
     }
 
     private CompletableFuture<byte[]> sendCommand(String key, byte[] command, byte @Nullable [] alternativeQuery) {
-        return sendCommand(key, command, alternativeQuery, null);
-    }
-
-    private CompletableFuture<byte[]> sendCommand(
-            String key, byte[] command, byte @Nullable [] alternativeQuery, @Nullable Long knownVersion) {
         return sendToOwner(key, partitionId -> {
             StreamId streamId = log.getCommandStreamId();
             // A leader of the previous release would always run the command.
@@ -201,9 +142,6 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
             if (alternativeQuery != null) {
                 keyedCommand.setAlternativeQuery(ByteString.copyFrom(alternativeQuery));
             }
-            if (knownVersion != null) {
-                keyedCommand.setKnownVersion(knownVersion);
-            }
             byte[] operation = PartitionOperation.newBuilder()
                     .setCommand(keyedCommand)
                     .setFormatVersion(membership.getMap().formatVersion())
@@ -211,25 +149,13 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
                     .toByteArray();
             return (alternativeQuery == null
                             ? groups.replicateWithDeadline(partitionId, operation, TIMEOUT)
-                            : knownVersion == null
-                                    ? groups.replicateOrQuery(partitionId, operation, TIMEOUT)
-                                    : appendVersion(groups.replicateOrQuery(partitionId, operation, TIMEOUT)))
+                            : groups.replicateOrQuery(partitionId, operation, TIMEOUT))
                     .whenComplete((_, _) -> commandIds.pendingIds.remove(commandId));
         });
     }
 
     @Override
     public CompletableFuture<byte[]> runQuery(String key, byte[] query) {
-        if (usesCache()) {
-            return runCached(key, query, version -> {
-                byte[] conditionalQuery = createQuery(key, query).toBuilder()
-                        .setKnownVersion(version)
-                        .build()
-                        .toByteArray();
-                return sendToOwner(
-                        key, partitionId -> appendVersion(groups.runQuery(partitionId, conditionalQuery, TIMEOUT)));
-            });
-        }
         byte[] encodedQuery = createQuery(key, query).toByteArray();
         return sendToOwner(key, partitionId -> groups.runQuery(partitionId, encodedQuery, TIMEOUT));
     }

@@ -109,10 +109,6 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         return channel.eventLoop();
     }
 
-    void relaySession(int nodeIdOffset, String loginCommand) {
-        SessionRelay.relaySession(channel, this, nodeIdOffset, loginCommand);
-    }
-
     InetAddress getClientAddress() {
         return clientAddress;
     }

@@ -3,7 +3,6 @@ package io.stageflow.mail.imap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.stageflow.core.graph.ReadDesign;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEvent;
@@ -43,18 +42,6 @@ final class LoginCommand {
                 ? List.of(reader.readText(UTF_8), reader.readText(UTF_8))
                 : readPlainCredentials(reader);
         reader.expectEnd();
-        if (connection.isEncrypted()
-                && ReadDesign.getCurrent(System.currentTimeMillis()) == ReadDesign.SESSION_AT_LEADER) {
-            int leaderOffset = context.runtime().getKeyedClient().getLeaderOffset(credentials.get(0));
-            if (leaderOffset != 0) {
-                connection.resources.admission.sessions.recordStart();
-                connection.relaySession(
-                        leaderOffset,
-                        reader.getTag() + " LOGIN " + ImapSyntax.formatString(credentials.get(0)) + " "
-                                + ImapSyntax.formatString(credentials.get(1)));
-                throw new IOException("The relayed session has ended");
-            }
-        }
         startNanos = connection.resources.nanoClock.getAsLong();
         try {
             return logIn(credentials.get(0), credentials.get(1));

@@ -6,7 +6,6 @@ import io.stageflow.cluster.raft.proto.GroupRequest;
 import io.stageflow.cluster.raft.proto.LeaderHint;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.control.peer.Resource;
-import io.stageflow.core.graph.ReadDesign;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
@@ -273,9 +272,7 @@ public final class RequestRouter {
         if (request.kind.hasDeadline()) {
             message.setDeadline(route.leaderClock.convertDeadline(request.deadlineNanos));
         }
-        WitnessChecks.Check check = request.acceptsWitnesses
-                        && ReadDesign.getCurrent(eventLoop.getEpochMillis()) != ReadDesign.LEADER_CONFIRMS
-                        && receiverId == request.targetId
+        WitnessChecks.Check check = request.acceptsWitnesses && receiverId == request.targetId
                 ? witnessChecks.startCheck(route.groupId, receiverId)
                 : null;
         message.setAcceptsWitnesses(check != null);
