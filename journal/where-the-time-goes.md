@@ -189,3 +189,40 @@ Those shares stop growing at about 100 nodes, so 50 three-core machines answer t
 
 A message costs twice as much there as on one machine, which suggests cold caches. So a further question for the same machines: do more inlining, `SCHED_BATCH`, longer cycles
 or rarer appends gain there, although they gained nothing locally? One of each machine's two nodes gets a variant, and the other is its control.
+
+### Answers
+
+`bench bad-day --hosts ... --nodes 100 --pin --cgroup DIR --node-cores 0.5 --heap-mib 1024 --warm-up 3m --duration 3m --check-one-in 997 --time-table`, on 50 three-core AMD EPYC
+virtual machines, with steal under 1%. **One run per build**, in the order of the second, first and third column, all valid. The third had the variants below on half of its nodes.
+
+| The overload | b4d3e84c | 38ef07e6 | 970f1ece |
+|---|---|---|---|
+| Verdict | Failed: IMAP | Passed | Passed |
+| **Legitimate messages/s per core** | **447** | 390, or about 447 without the probe's error | **543** |
+| Peak per core | 463 | 467 | 520 |
+| Duration with postponed work; limit, s | 212; 49 | 244; 49 | 184; 52 |
+| Indexed on half; 90%; all nodes, s after the load | 66; 74; 78 | 59; 64; 67 | 3; 5; 14 |
+| Acknowledgment: median; p99, ms | 167; 549 | 133; 449 | 78; 279 |
+| IMAP command: median; p99, ms | 183; 1,147 | 66; 399 | 34; 204 |
+| Oldest undelivered message, s | 22.9 | 5.0 | 4.0 |
+| Attempts without a reply on slow nodes | 60% | 40% | 36% |
+| Computing; kernel; idle or the tunnel | 66%; 27%; 6% | 64%; 27%; 8% | 64%; 26%; 8% |
+| CPU µs per message during the load | 1,650, with under half of the index | 1,641, likewise | 1,567, with nearly all of it |
+| Writes to peers; fsyncs; thread switches, per message | 1.9; 0.28; 5.1 | 2.2; 0.29; 5.2 | 1.5; 0.32; 6.7 |
+
+1. **The starved-node design, credits and cycles turned a failure into a pass, and gained no throughput.** The gain of the third column is mostly the index, which no longer reads bodies.
+2. Neither failure of the 16 quarter-core nodes appears where two nodes share a CPU instead of four.
+3. The profile is flat. In the third run the largest parts were SMTP with its refusals 10%, scoring with the index's terms 10%, client sockets 10%, the rest of the index 7%, the message log 7%, Raft 6% and
+   its log 2%, wake-ups 5%, interrupts 5%, TLS 5% and compression 4%.
+
+The 390 includes 315 µs per message for postponed mailbox writes, of which these builds have none. The probe always measured mailboxes with mail first, so any decaying background work became its result.
+I took it for real work at first. It now alternates the order.
+
+| Variant on one node of a machine, against the other | Pairs | Accepted in the overload | Its CPU | Decision |
+|---|---|---|---|---|
+| The JDK's inlining limits | 13 | -1.9% ± 2.0 | +2.1% | No: the guess that less inlining costs more with cold caches was wrong |
+| `SCHED_BATCH` | 12 | +3.5% ± 2.6 | -0.8% | 16% fewer thread switches, and no clear gain |
+| Cycles of 30 ms | 10 | +9.1% ± 4.1 | +0.5% | A lead. The neighbour pays for part of it |
+| Appends every 120 ms | 11 | -26% ± 1.8 | -6.6% | The admission window takes the linger for load, so this says nothing about its cost |
+
+The uncertainties are standard errors. Pairing on one CPU resolves about 5% in a single run, whereas machines differ by 30%.
