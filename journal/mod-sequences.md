@@ -38,7 +38,7 @@ Carrying the source's value in a backup would not do: clients know values from a
 A client whose value is above the folder's gets everything from `SELECT`, as a last defence.
 
 A session that was selected before the minimum rose keeps reporting its old HIGHESTMODSEQ, so its client's next resynchronization is complete. Sending it all flags instead
-would happen once per second during an import.
+would happen once per second during an import. The first version missed one path: a session's own `STORE` took the new highest value from its reply, and kept the old minimum.
 
 `ModSequenceFaultTest` passed 8 seeds with faults, a split, an unnoticed rollback and two lost disks. Both of its default seeds fail without the replay gap, and without values for expunges.
 Three real nodes were upgraded from b4d3e84c in turn under commands, without a differing checksum; the capabilities appeared after the third. A restore of their backup kept each UIDVALIDITY

@@ -176,9 +176,11 @@ final class SelectedFolder {
         wasCurrentAtLastReply = isCurrent(reply);
         boolean hasOnlyNewMessages = hasOnlyNewMessages(reply);
         if (reply.getUidsCount() > 0 && (wasCurrentAtLastReply || hasOnlyNewMessages)) {
+            FolderState reportedState = wasCurrentAtLastReply ? reply.getState() : state;
             state = state.toBuilder()
                     .setChangeNumber(state.getChangeNumber() + 1)
-                    .setHighestModSequence((wasCurrentAtLastReply ? reply.getState() : state).getHighestModSequence())
+                    .setHighestModSequence(reportedState.getHighestModSequence())
+                    .setMinModSequence(reportedState.getMinModSequence())
                     .build();
             recordSynchronization();
         } else if (reply.getUidsCount() > 0) {

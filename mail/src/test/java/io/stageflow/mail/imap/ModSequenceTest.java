@@ -166,6 +166,21 @@ class ModSequenceTest {
     }
 
     @Test
+    void ownChangeAfterAReplayDoesNotCompleteTheClientsCache() throws IOException {
+        client.runCommand("ENABLE QRESYNC");
+        fixture.runtime.getKeyedClient().setReplayCount(1);
+        assertThat(client.tryCommand("STORE 1 +FLAGS (\\Seen)"))
+                .contains("MODSEQ (16777221)", "tag OK [HIGHESTMODSEQ 4]");
+    }
+
+    @Test
+    void conditionalStoreReportsAnExpungedMessageAsModified() throws IOException {
+        otherClient.runCommand("MOVE 2 Junk");
+        assertThat(client.tryCommand("STORE 1:3 (UNCHANGEDSINCE 4) +FLAGS.SILENT ($Claimed)"))
+                .contains("tag OK [MODIFIED 2]");
+    }
+
+    @Test
     void importExceedsTheValuesOfItsSource() throws IOException {
         client.runCommand("ENABLE QRESYNC");
         MailboxCommand.Builder command = MailboxCommand.newBuilder().setFolderId(Folders.JUNK.getFolderId());

@@ -14,13 +14,16 @@ record FlagChange(
     /** {@code operator} gets a message's mask and that of {@code flags}. */
     void applyFlags(FlagSet flags, LongBinaryOperator operator) {
         long keywordMask = writer.defineKeywords(flags.getKeywordsList());
+        // An expunged message fails the condition too.
         SequenceSet modifiedUids = new SequenceSet();
+        if (command.hasUnchangedSince() && writer.modSequences.isEnabled) {
+            command.getUidsList().forEach(modifiedUids::add);
+        }
         for (StoredMessage message : messages) {
             StoredMessage changed = message;
-            if (command.hasUnchangedSince()
-                    && writer.modSequences.getValue(message.getUid()) > command.getUnchangedSince()) {
-                modifiedUids.add(message.getUid());
-            } else {
+            if (!command.hasUnchangedSince()
+                    || writer.modSequences.getValue(message.getUid()) <= command.getUnchangedSince()) {
+                modifiedUids.removeRange(message.getUid(), message.getUid() + 1);
                 changed = writer.setFlags(
                         message,
                         (int) operator.applyAsLong(message.getFlagMask(), flags.getFlagMask()),

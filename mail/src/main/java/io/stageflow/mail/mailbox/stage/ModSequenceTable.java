@@ -54,7 +54,7 @@ final class ModSequenceTable {
     private final KeyedView reader;
     private final int folderId;
     private final FolderState.Builder folder;
-    private final boolean isEnabled;
+    final boolean isEnabled;
     private final NavigableMap<Long, Block> blocksByFirstUid = new TreeMap<>();
 
     /** Raises all values in {@code folder} if the partition has had a replay since it was stored. */
