@@ -66,6 +66,10 @@ A resynchronization receives 1.4 kB at every size. The flag listing and its form
 block by block, which took quadratic time. Appending ascending parts alone gave the second figures, in a later run. The rest is linear in the gaps, because message numbers need all of them:
 only a view that sessions share could avoid it.
 
+**A smaller reply to `STORE`.** Each replica stores a command's reply, which had whole records. With only the flags, a `STORE` of 10,000 messages took 85 ms (62-198) instead of 109 (76-231),
+and b4d3e84c 84 (63-190): 30 alternating runs on oversubscribed CPUs. So it about pays for the mod-sequences. The rest is 40 commands in turn, each of which rewrites 256 records on
+three replicas. Only flags that live in the bitmaps alone would change that, which was not built.
+
 ## Real clients
 
 - `imaptest` passes all its 101 scripted commands for extensions. With `qresync`, ten clients and checkpoints, it reported nothing in three runs of 15-29 s, two of which reconnected 2,100 times.

@@ -30,13 +30,24 @@ record FlagChange(
                         operator.applyAsLong(message.getKeywordMask(), keywordMask),
                         command.getIsFromImport());
             }
-            reply.addMessages(changed.toBuilder()
-                    .clearHeaderExcerpt()
-                    .setModSequence(writer.modSequences.getValue(message.getUid())));
+            reply.addMessages(describeMessage(changed));
             if (!changed.equals(message)) {
                 reply.addUids(message.getUid());
             }
         }
         reply.addAllModifiedUids(modifiedUids.toDeltas());
+    }
+
+    /** Each replica stores the reply, so from stage version 4 it has only what a client needs to report flags. */
+    private StoredMessage.Builder describeMessage(StoredMessage message) {
+        if (!writer.modSequences.isEnabled) {
+            return message.toBuilder().clearHeaderExcerpt();
+        }
+        return StoredMessage.newBuilder()
+                .setUid(message.getUid())
+                .setFlagMask(message.getFlagMask())
+                .setKeywordMask(message.getKeywordMask())
+                .setChangeNumber(message.getChangeNumber())
+                .setModSequence(writer.modSequences.getValue(message.getUid()));
     }
 }
