@@ -12,6 +12,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,6 +123,26 @@ class RoundTripCountTest {
         requestNames.clear();
         assertThat(client.runCommand(command)).containsPattern("UIDVALIDITY [0-9]{10}");
         assertThat(requestNames).hasSize(1);
+    }
+
+    @Test
+    void selectOfAFolderWithManyGapsReadsThemAfterItsClaim() throws IOException {
+        for (int index = 0; index < 13; index++) {
+            client.runCommand("NOOP");
+            client.runCommand("COPY 1:* INBOX");
+        }
+        for (int firstUid = 1; firstUid < 20_000; firstUid += 10_000) {
+            String oddUids = IntStream.iterate(firstUid, uid -> uid + 2)
+                    .limit(5000)
+                    .mapToObj(Integer::toString)
+                    .collect(Collectors.joining(","));
+            client.runCommand("UID STORE " + oddUids + " +FLAGS.SILENT (\\Deleted)");
+        }
+        client.runCommand("CLOSE");
+        fixture.deliverMessage("\nfig");
+        requestNames.clear();
+        assertThat(client.runCommand("SELECT INBOX")).contains("* 14577 EXISTS\n* 1 RECENT\n");
+        assertThat(requestNames).containsExactly("OPENING", "SELECTION");
     }
 
     @Test
