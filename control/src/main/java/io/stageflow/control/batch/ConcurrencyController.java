@@ -1,20 +1,23 @@
 package io.stageflow.control.batch;
 
+import java.util.Arrays;
+
 /**
  * Finds how many batches of a stage should run at once.
  *
- * <p>The input is the geometric mean of the service times in each round of {@code limit} completions, which a few slow
- * calls hardly change. Below the capacity of the resource behind the stage, service time is constant; above it, service
- * time grows in proportion to the limit. Each round multiplies the limit by {@code TOLERANCE * unloadedServiceTime /
- * serviceTime}, which reaches {@code TOLERANCE} times the capacity in one step from above and geometrically from below.
- * The limit grows only while it is what holds work back. A periodic round at half the limit measures the unloaded
- * service time again.
+ * <p>The input is the geometric mean of the service times in each round of {@code limit} completions, without those far
+ * above its median. Some calls are slow whatever the load. Below the capacity of the resource behind the stage, service
+ * time is constant; above it, service time grows in proportion to the limit. Each round multiplies the limit by
+ * {@code TOLERANCE * unloadedServiceTime / serviceTime}, which reaches {@code TOLERANCE} times the capacity in one step
+ * from above and geometrically from below. The limit grows only while it is what holds work back. A periodic round at
+ * half the limit measures the unloaded service time again.
  *
  * <p>A resource can also turn slower without being saturated. If half the concurrency does not shorten the service
  * time, that time becomes the unloaded one, and the reduction is undone. Not thread-safe.
  */
 public final class ConcurrencyController {
     private static final double TOLERANCE = 1.5;
+    private static final int OUTLIER_RATIO = 4;
     private static final int MIN_ROUND_SIZE = 8;
     private static final int ROUNDS_PER_PROBE = 40;
     private static final Round EMPTY_ROUND = new Round(0, 0);
@@ -30,9 +33,9 @@ public final class ConcurrencyController {
 
     private final int minLimit;
     private final int maxLimit;
+    private final long[] roundServiceNanos;
     private double limit;
     private double unloadedServiceNanos = Double.POSITIVE_INFINITY;
-    private double roundLogSum;
     private double roundConcurrencySum;
     private int roundSize;
     private int roundCount;
@@ -44,6 +47,7 @@ public final class ConcurrencyController {
     public ConcurrencyController(int minLimit, int maxLimit) {
         this.minLimit = minLimit;
         this.maxLimit = maxLimit;
+        this.roundServiceNanos = new long[Math.max(MIN_ROUND_SIZE, maxLimit)];
         this.limit = Math.clamp(MIN_ROUND_SIZE, minLimit, maxLimit);
     }
 
@@ -56,13 +60,13 @@ public final class ConcurrencyController {
      * {@code hasBacklog} tells whether other work was waiting for its slot.
      */
     public void recordCompletion(long serviceNanosPerItem, int startConcurrency, boolean hasBacklog) {
-        roundLogSum += Math.log((double) Math.max(1, serviceNanosPerItem));
+        roundServiceNanos[roundSize] = Math.max(1, serviceNanosPerItem);
         roundConcurrencySum += startConcurrency;
         wasLimited |= hasBacklog;
         if (++roundSize < Math.max(MIN_ROUND_SIZE, limit)) {
             return;
         }
-        double meanServiceNanos = Math.exp(roundLogSum / roundSize);
+        double meanServiceNanos = computeTypicalNanos();
         double meanConcurrency = roundConcurrencySum / roundSize;
         // Phase 0 halves the limit, phases 1 and 2 drain the batches that started before, and phase 3 measures.
         int phase = ++roundCount < ROUNDS_PER_PROBE ? ROUNDS_PER_PROBE : roundCount % ROUNDS_PER_PROBE;
@@ -77,10 +81,19 @@ public final class ConcurrencyController {
         double probeFactor = phase == 0 && wasLimited ? 0.5 : 1;
         double lowerBound = Math.min(limit, MIN_CONCURRENCY_SHARE * meanConcurrency);
         limit = Math.clamp(Math.max(lowerBound, limit * (phase < 3 ? probeFactor : gradient)), minLimit, maxLimit);
-        roundLogSum = 0;
         roundSize = 0;
         roundConcurrencySum = 0;
         wasLimited = false;
+    }
+
+    private double computeTypicalNanos() {
+        Arrays.sort(roundServiceNanos, 0, roundSize);
+        long maxNanos = OUTLIER_RATIO * roundServiceNanos[roundSize / 2];
+        return Math.exp(Arrays.stream(roundServiceNanos, 0, roundSize)
+                .filter(nanos -> nanos <= maxNanos)
+                .mapToDouble(Math::log)
+                .average()
+                .orElseThrow());
     }
 
     /** Takes the service time of the slow {@code round} as the unloaded one if concurrency is not its cause. */
