@@ -199,6 +199,23 @@ class RestartWithoutPartnerTest {
         cluster.assertTwoCopies(cluster.awaitElements("a", 1));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void witnessMayStopOnlyAfterTheExclusionsHaveEnded(long seed) {
+        LogCluster cluster = new LogCluster(seed, 3);
+        cluster.clientNodeId = 1;
+        cluster.machines.getMachine(0).pause();
+        cluster.simulation.advanceTime(SETTLING_TIME);
+        assertThat(cluster.machines.getNode(1).isCopysetIntact(0)).isFalse();
+
+        cluster.machines.getMachine(0).resume();
+        cluster.waitUntil(() ->
+                cluster.<List<String>>runCall(node -> node.checkRestart(2)).isEmpty());
+        cluster.machines.getMachine(2).kill();
+
+        assertThat(trySendRequest(cluster, 1, "a")).isTrue();
+    }
+
     @Test
     @ExpectedFailure(issue = "VD1", message = "acknowledgment without a voter")
     void returnedMemberReplacesAVoterThatHasStopped() {

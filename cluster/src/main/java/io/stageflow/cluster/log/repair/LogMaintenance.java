@@ -120,10 +120,16 @@ public final class LogMaintenance {
                 .toList();
     }
 
-    /** Whether this node holds the bytes of every batch of its pairs in the copyset, as far as it knows. */
+    /**
+     * Whether this node holds the bytes of every batch of its pairs in the copyset, as far as it knows, and excludes no
+     * node there. An exclusion could not end if its witness stopped.
+     */
     public boolean isIntact(int copysetId) {
         CopysetRepair repair = repairs.get(copysetId);
-        return repair != null && repair.isIntact();
+        return repair != null
+                && repair.isIntact()
+                && context.exclusions().listExclusions(context.getNodeId()).stream()
+                        .noneMatch(exclusion -> exclusion.getCopysetId() == copysetId);
     }
 
     public boolean isEvacuated() {
