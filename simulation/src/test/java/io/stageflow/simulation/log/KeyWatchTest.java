@@ -55,6 +55,24 @@ class KeyWatchTest {
         assertThat(watch).isCompleted();
     }
 
+    /** A replay changes what a stage can answer, without an entry for the key. */
+    @Test
+    void lastingWatchEndsAfterAReplay() {
+        LogCluster cluster = new LogCluster(1, 3);
+        String key = cluster.findKey(0);
+        cluster.queryKey(key);
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+        KeyedClient client = cluster.machines.getNode(0).getKeyedClient();
+        CompletableFuture<Void> watch = client.watchKey(key, QUERY, cluster.runCall(_ -> client.runQuery(key, QUERY)));
+        cluster.simulation.advanceTime(Duration.ofSeconds(60));
+        assertThat(watch).isNotDone();
+
+        cluster.simulation.awaitResult(
+                cluster.machines.getNode(0).getKeyedClient().declareRestore(0));
+        cluster.simulation.advanceTime(Duration.ofSeconds(16));
+        assertThat(watch).isCompleted();
+    }
+
     @Test
     void lastingWatchOfAChangedKeyEndsAtOnce() {
         LogCluster cluster = new LogCluster(1, 3);
