@@ -107,6 +107,7 @@ public final class DistributedQueue<I, O> {
     private final Membership membership;
     private final PeerHealth health;
     private final RetryBudget hedgeBudget;
+    private final ServiceBacklog backlog;
     private final Graph.StatelessVertex<I, O> vertex;
     private final StageConsumer<I, O> localConsumer;
     private final ConsumerSelector consumers;
@@ -136,6 +137,7 @@ public final class DistributedQueue<I, O> {
         this.hedgeBudget = vertex.stage().isBlocking()
                 ? new RetryBudget(BLOCKING_HEDGE_SHARE, /* initialCount= */ 2, BLOCKING_HEDGE_BURST_COUNT)
                 : rpc.getRetryBudget();
+        this.backlog = new ServiceBacklog(eventLoop.getNanoTime());
         this.vertex = vertex;
         this.localConsumer = localConsumer;
         this.consumers = new ConsumerSelector(environment, membership, vertex.stage());
@@ -179,6 +181,10 @@ public final class DistributedQueue<I, O> {
     CompletableFuture<O> submitItem(I input, RecordContent content, BooleanSupplier isFinished) {
         hedgeBudget.recordRequests(1);
         Task task = new Task(input, content, isFinished);
+        if (vertex.stage().isBlocking()) {
+            backlog.recordSubmission();
+            task.output.whenComplete((_, _) -> backlog.recordCompletion());
+        }
         enqueueTask(task);
         return task.output;
     }
@@ -193,16 +199,17 @@ public final class DistributedQueue<I, O> {
     }
 
     /** Returns the expected wait of a new item for the service of a blocking stage, divided by the tolerable one. */
-    double getServiceOccupancy() {
+    double updateServiceOccupancy() {
         if (!vertex.stage().isBlocking()) {
             return 0;
         }
         double waitNanos = (double) localConsumer.getQueueDelayNanos() + consumers.getDrainNanos(pendingTasks.size());
-        return waitNanos
+        double queueOccupancy = waitNanos
                 / Math.clamp(
                         2.0 * (double) localConsumer.getBlockingNanos(),
                         MIN_SERVICE_WAIT_NANOS,
                         MAX_SERVICE_WAIT_NANOS);
+        return Math.max(queueOccupancy, backlog.updateOccupancy(eventLoop.getNanoTime()));
     }
 
     ConsumerSelector getConsumers() {

@@ -72,10 +72,10 @@ public final class StatelessPipeline {
                 .sum();
     }
 
-    /** Returns the highest {@link DistributedQueue#getServiceOccupancy}. */
-    public double getServiceOccupancy() {
+    /** Returns the highest {@link DistributedQueue#updateServiceOccupancy}. */
+    public double updateServiceOccupancy() {
         return queues.stream()
-                .mapToDouble(DistributedQueue::getServiceOccupancy)
+                .mapToDouble(DistributedQueue::updateServiceOccupancy)
                 .max()
                 .orElse(0);
     }

@@ -137,7 +137,7 @@ public final class DurableSource {
         buffers.reclaimMemory();
         queueDelay.recordNanos(timerDelayNanos + context.pipeline().getQueueDelayNanos());
         window.setTakenOverCount(takeovers.countRunningRecords());
-        window.setServiceOccupancy(context.pipeline().getServiceOccupancy());
+        window.setServiceOccupancy(context.pipeline().updateServiceOccupancy());
         window.endTick(
                 timerDelayNanos,
                 context.pipeline().getQueueDelayNanos(),

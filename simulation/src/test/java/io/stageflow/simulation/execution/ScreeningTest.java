@@ -25,6 +25,7 @@ class ScreeningTest {
     private long serviceIdleNanos;
     private long callNanos = 10 * MILLISECOND_NANOS;
     private int callCount;
+    private int entryNodeCount = 1;
 
     @ParameterizedTest
     @ValueSource(ints = {0, 3 * Body.CHUNK_SIZE_BYTES})
@@ -95,11 +96,30 @@ class ScreeningTest {
                 .isLessThanOrEqualTo(1.05);
     }
 
+    /** The stage's concurrency suits the former capacity, so the requests wait inside the service. */
+    @Test
+    void boundsTheWaitWhenASlowServiceLosesItsThreads() {
+        entryNodeCount = 3;
+        cluster.work = (environment, _) -> SimulatedProcess.blockTask(environment, 500 * MILLISECOND_NANOS);
+        LongSummaryStatistics waitNanos = new LongSummaryStatistics();
+        assertThat(offerRequests(30, Duration.ofSeconds(15), waitNanos)).isZero();
+        cluster.work = (environment, _) -> {
+            serviceIdleNanos = Math.max(serviceIdleNanos, getNanoTime()) + 500 * MILLISECOND_NANOS / 3;
+            SimulatedProcess.blockTask(environment, serviceIdleNanos - getNanoTime());
+        };
+        offerRequests(30, Duration.ofSeconds(60), waitNanos);
+        assertNothingIsHeld();
+
+        assertThat(waitNanos.getCount()).as("screened requests").isGreaterThan(450 + 290);
+        assertThat(Duration.ofNanos(waitNanos.getMax())).isLessThan(Duration.ofSeconds(30));
+    }
+
     /** Returns the number of requests that admission refused. */
     private int offerRequests(int requestsPerSecond, Duration duration, LongSummaryStatistics waitNanos) {
         int refusedCount = 0;
         for (int index = 0; index < requestsPerSecond * duration.toSeconds(); index++) {
-            if (cluster.openSession(0).admitRequest(0, 1) instanceof Admission.Admitted<Integer>(var upload)) {
+            if (cluster.openSession(index % entryNodeCount).admitRequest(0, 1)
+                    instanceof Admission.Admitted<Integer>(var upload)) {
                 long startNanos = getNanoTime();
                 upload.screenRequest("work", index).thenRun(() -> {
                     waitNanos.accept(getNanoTime() - startNanos);
