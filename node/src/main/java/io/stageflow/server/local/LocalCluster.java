@@ -329,7 +329,7 @@ public final class LocalCluster {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         getNodePath(nodeId, ".log").toFile()));
         String options = "-Xms%dm -Xmx%dm -XX:ActiveProcessorCount=%d"
-                .formatted(layout.heapMib() / 2, layout.heapMib(), layout.coresPerNode());
+                .formatted(layout.heapMib(), layout.heapMib(), layout.coresPerNode());
         builder.environment().merge("STAGEFLOW_JAVA_OPTIONS", options, (userOptions, _) -> options + " " + userOptions);
         Process process = builder.start();
         launchedProcesses.put(nodeId, process);
