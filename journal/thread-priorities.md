@@ -45,8 +45,22 @@ The threads that take work from the loop on larger nodes (front ends, transport,
 |---|---|---|
 | Cycles | In the overload, IMAP's median is 78 ms with cycles of 10 ms, 25 without and 115 with 20 ms; the p99 386, 339 and 482. The loop's CPU per message was 454, 416 and 436 µs, within the scatter | See [cycles](cycles.md) |
 | Young collections | One per node and second, of 35-55 ms under the quota. They copy 20-55 MB, mostly of age 1 | Kept. They are 2.5% of the CPU |
-| Full collections | 0.45-0.55 s on a half-core node. 1.5 MB/s are promoted, so a heap of 1 GiB has one every five or six minutes, on all nodes within the same minute | Open. By calculation, a phase of 60 s that contains them all has 2% of its commands delayed |
+| Full collections | 0.45-0.55 s on a half-core node. All nodes had their first within the same minute | [See below](#the-first-full-collection) |
 | Long tasks | By the profile, compressing an append takes about 1.3 ms | Letting readers' frames overtake them would save about a millisecond per visit. Not built |
 | The quota | A node is throttled in 40-70% of its periods of 20 ms | The benchmark's |
 
 The second in which goodput fell to a tenth was probably the host's: the nodes got 1.6 of their 3.6 cores in it, and the generator a fifth less than usual. A full collection would have used CPU.
+
+## The first full collection
+
+With the new priorities, a whole run on 16 quarter-core nodes still had 0.04% unanswered and a p99 of 561 ms in the overload. In a repetition with the collector's log, 11 of 14 healthy nodes had a full collection
+within 72 s. Each took 0.66-0.84 s, and together they overlapped 85 of the 156 commands above 500 ms. A pause of 0.85 s also fills the generator's 937 connections.
+
+| Question | Answer |
+|---|---|
+| Why so long, for 130 MB of live objects? | Of 530 ms under the quota, unloading classes and compiled code took 190, marking 110 and adjusting pointers 120. Little of that depends on the garbage |
+| Why so soon? | The local launcher started with half of the heap, and the serial collector resizes the young generation only in a full collection. Its survivor spaces held 21 MB, and 20-43 MB survive |
+| With the whole heap from the start | 5-19 MB were promoted per node in 75 s of overload, which means a full collection every half hour. None ran. The launcher for several machines already did that |
+| Larger survivor spaces, on half of the nodes of that run | 8-18 MB at a `SurvivorRatio` of 4, 5-19 at 3, and 15-19 at 2. No gain |
+
+A production node starts with 40% of its heap, so a small one still has that one early collection. A concurrent collector would shorten the pause, but was not tried, because its barriers cost CPU on every message.

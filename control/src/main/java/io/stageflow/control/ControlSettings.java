@@ -174,6 +174,20 @@ public final class ControlSettings {
     /** The longest interval between two cycles. An IMAP command waits for up to eight. journal/cycles.md. */
     public static final long MAX_CYCLE_NANOS = 10_000_000;
 
+    /** The longest interval between two cycles in a lasting overload. journal/overload-batching.md. */
+    public static final long MAX_OVERLOAD_CYCLE_NANOS = 25_000_000;
+
+    /** Such a cycle is extended while the mean wait of a task stays below this. journal/overload-batching.md. */
+    public static final long OVERLOAD_TASK_WAIT_NANOS = 20_000_000;
+
+    /**
+     * The interval of appends in a lasting overload, out of 1 s for an acknowledgment. journal/overload-batching.md.
+     */
+    public static final Duration OVERLOAD_APPEND_INTERVAL = Duration.ofMillis(120);
+
+    /** An overload counts as lasting after this time, and so does its end. journal/overload-batching.md. */
+    public static final long LASTING_OVERLOAD_NANOS = 2_000_000_000L;
+
     /** An admitted request waits for four cycles to start, for half an interval each. journal/cycles.md. */
     public static final int CYCLES_PER_REQUEST = 2;
 

@@ -52,5 +52,10 @@ public enum Mechanism {
      * Disabled: a saturated node handles every event at once. One-core nodes lose over a tenth of their peak, but
      * answer IMAP commands about 60 ms sooner while they are saturated. See {@code journal/cycles.md}.
      */
-    CYCLES
+    CYCLES,
+    /**
+     * Disabled: a lasting overload extends neither the cycles nor the interval between appends. Acknowledgments come
+     * about 50 ms sooner then, and IMAP responses 15 ms. See {@code journal/overload-batching.md}.
+     */
+    OVERLOAD_BATCHING
 }

@@ -1,5 +1,6 @@
 package io.stageflow.cluster.source;
 
+import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.control.admission.AdmissionController;
@@ -74,6 +75,7 @@ final class AdmissionWindow {
 
     private final Clock clock;
     private final LoadMonitor monitor;
+    private final boolean isOverloadBatchingEnabled;
     private final AdmissionController controller = new AdmissionController();
     private final BacklogTracker backlog = new BacklogTracker();
     private final KeyShares keyShares = new KeyShares();
@@ -89,6 +91,7 @@ final class AdmissionWindow {
     AdmissionWindow(NodeEnvironment environment) {
         clock = environment.getEventLoop();
         monitor = environment.getLoadMonitor();
+        isOverloadBatchingEnabled = environment.isEnabled(Mechanism.OVERLOAD_BATCHING);
         intervalStartNanos = clock.getNanoTime();
         lastTickNanos = intervalStartNanos;
         Metrics metrics = environment.getMetrics();
@@ -181,7 +184,9 @@ final class AdmissionWindow {
         previousDelayNanos = timerDelayNanos;
         controller.setRoundTrip(monitor.getRoundTripNanos());
         controller.setCommittedCount(slotCount.get());
+        controller.setAppendInterval(monitor.getAppendInterval().toNanos());
         for (int tick = 0; tick < tickCount; tick++) {
+            monitor.recordOverload(isOverloadBatchingEnabled && controller.isOverloaded());
             NodeLoad load =
                     monitor.endTick(timerDelayNanos, getInFlightCount(), stageDelayNanos, backlogAgeNanos, memoryShare);
             controller.endTick(load, getInFlightCount(), blockingNanos, deferredPressure);

@@ -67,6 +67,7 @@ public final class AdmissionController {
     private double recentRefusedPriority;
     private double unexplainedNanos;
     private double maxNetworkNanos = MAX_NETWORK_DELAY_NANOS;
+    private long appendIntervalNanos = APPEND_INTERVAL.toNanos();
     private double storeSumNanos;
     private double latencySumNanos;
     private double completionCount;
@@ -108,6 +109,11 @@ public final class AdmissionController {
     /** Sets the round trip of heartbeats. That of an append, which is larger, may exceed it by a quarter. */
     public void setRoundTrip(long roundTripNanos) {
         maxNetworkNanos = Math.max(MAX_NETWORK_DELAY_NANOS, 1.25 * (double) roundTripNanos);
+    }
+
+    /** Sets the interval between appends. What exceeds {@code APPEND_INTERVAL} extends the target. */
+    public void setAppendInterval(long intervalNanos) {
+        appendIntervalNanos = intervalNanos;
     }
 
     /**
@@ -175,7 +181,7 @@ public final class AdmissionController {
      * target also grows by up to half with the priority that is being refused.
      */
     private double computeTargetNanos(NodeLoad load, long blockingNanos, double deferredPressure) {
-        long sleepNanos = CYCLES_PER_REQUEST * load.cycleNanos();
+        long sleepNanos = CYCLES_PER_REQUEST * load.cycleNanos() + appendIntervalNanos - APPEND_INTERVAL.toNanos();
         long queueDelayNanos = QUEUE_VISIT_COUNT * load.eventLoopDelayNanos()
                 + load.logDelayNanos()
                 + APPEND_INTERVAL.toNanos()

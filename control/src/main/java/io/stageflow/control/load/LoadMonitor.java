@@ -8,7 +8,9 @@ import static io.stageflow.control.ControlSettings.MIN_WINDOW_SIZE;
 import static io.stageflow.control.ControlSettings.STARVATION_DELAY_NANOS;
 import static io.stageflow.control.ControlSettings.STARVATION_HOLD_NANOS;
 
+import io.stageflow.control.ControlSettings;
 import io.stageflow.control.batch.CyclePolicy;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Publishes one {@link NodeLoad} per tick. Owned by the event loop, except where noted. */
@@ -18,9 +20,12 @@ public final class LoadMonitor {
 
     private static final int STARVATION_HOLD_TICKS = (int) (STARVATION_HOLD_NANOS / LOAD_TICK_NANOS);
 
+    private static final int OVERLOAD_TICKS = (int) (ControlSettings.LASTING_OVERLOAD_NANOS / LOAD_TICK_NANOS);
+
     public final StarvationDetector starvation = new StarvationDetector();
 
     private final Hysteresis starvedFlag = new Hysteresis(1, STARVATION_HOLD_TICKS, STARVATION_HOLD_TICKS);
+    private final Hysteresis lastingOverloadFlag = new Hysteresis(OVERLOAD_TICKS, OVERLOAD_TICKS, OVERLOAD_TICKS);
     private final AtomicLong frontEndDelayNanos = new AtomicLong();
     private volatile NodeLoad load = NodeLoad.IDLE;
     private volatile long roundTripNanos;
@@ -39,6 +44,20 @@ public final class LoadMonitor {
     /** See {@link NodeLoad#cycleNanos}. Thread-safe. */
     public long getCycleNanos() {
         return load.cycleNanos();
+    }
+
+    /**
+     * Returns the interval between the appends of a busy writer. Senders tolerate a longer one better than a refusal.
+     */
+    public Duration getAppendInterval() {
+        return lastingOverloadFlag.isSet() && getCycleNanos() > 0
+                ? ControlSettings.OVERLOAD_APPEND_INTERVAL
+                : ControlSettings.APPEND_INTERVAL;
+    }
+
+    /** Records whether admission is overloaded, once per tick. */
+    public void recordOverload(boolean isOverloaded) {
+        lastingOverloadFlag.recordTick(isOverloaded, 1);
     }
 
     /** Whether the node does only the work that no other node can do. Thread-safe. */
@@ -118,8 +137,22 @@ public final class LoadMonitor {
                 cpuUtilization,
                 lacksCpu,
                 // A starved loop is late for every event, so its batches are large without a sleep.
-                lacksCpu || !areCyclesEnabled ? 0 : CyclePolicy.computeIntervalNanos(cpuUtilization, totalUtilization));
+                lacksCpu || !areCyclesEnabled ? 0 : computeCycleNanos());
         return load;
+    }
+
+    /** A task waits for half a cycle, and then for the CPU. The second wait therefore shortens an extended cycle. */
+    private long computeCycleNanos() {
+        long maxNanos = ControlSettings.MAX_CYCLE_NANOS;
+        if (lastingOverloadFlag.isSet()) {
+            maxNanos = Math.clamp(
+                    2 * (ControlSettings.OVERLOAD_TASK_WAIT_NANOS - (long) sustainedDelayNanos),
+                    maxNanos,
+                    ControlSettings.MAX_OVERLOAD_CYCLE_NANOS);
+        }
+        return CyclePolicy.computeIntervalNanos(cpuUtilization, totalUtilization)
+                * maxNanos
+                / ControlSettings.MAX_CYCLE_NANOS;
     }
 
     private static long addSample(long meanNanos, double sampleNanos) {

@@ -130,6 +130,10 @@ final class CpuMeter {
             if (hasChanged || isSampleDue) {
                 priorities.updatePriorities(isStarved);
             }
+            if (isSampleDue && !isStarved) {
+                NiceValues.raiseNewThreads(lastThreads);
+                priorities.updateBatchThreads(lastThreads);
+            }
             if (hasChanged) {
                 LOGGER.warn(
                         "This node {} clients; it gets availableCores={}",
@@ -176,7 +180,6 @@ final class CpuMeter {
         starvation.setWaitingForCpu(isSuspect && measureWaitShare(nowNanos) > MIN_STARVED_WAIT_SHARE);
         if (isSampleDue && !starvation.isStarved()) {
             reportUtilization(environment, measureUtilization(nowNanos));
-            NiceValues.raiseNewThreads(lastThreads);
         } else if (isSampleDue) {
             measureAvailableCores(nowNanos);
             lastThreads = Map.of();

@@ -24,8 +24,8 @@ public final class NiceValues {
      */
     static final int CLIENT_NICE_VALUE = -8;
 
-    /** The garbage collector's. During a pause, it competes with the compilers and with native code. */
-    private static final String COLLECTOR_THREAD_NAME = "VM Thread";
+    /** The last is the garbage collector's. During a pause, it competes with the compilers and with native code. */
+    private static final Pattern FIRST_THREADS = Pattern.compile("^(event-loop|cpu-meter|VM Thread)");
 
     private static final Pattern CLIENT_THREADS =
             Pattern.compile("-accept|-query|^(ForkJoinPool-|front-end|transport|partition|raft-wal|log-read)");
@@ -40,6 +40,12 @@ public final class NiceValues {
     }
 
     private NiceValues() {}
+
+    /** Whether a thread of this name gets a negative value, where the process may. */
+    static boolean isUrgent(String threadName) {
+        return FIRST_THREADS.matcher(threadName).find()
+                || CLIENT_THREADS.matcher(threadName).find();
+    }
 
     /** Called on the event loop. */
     static void raiseEventLoop() {
@@ -64,7 +70,7 @@ public final class NiceValues {
             if (status.niceValue() != 0) {
                 return;
             }
-            if (status.name().equals(COLLECTOR_THREAD_NAME)) {
+            if (FIRST_THREADS.matcher(status.name()).find()) {
                 SETTER.setNiceValue(PRIO_PROCESS, threadId, EVENT_LOOP_NICE_VALUE);
             } else if (CLIENT_THREADS.matcher(status.name()).find()) {
                 SETTER.setNiceValue(PRIO_PROCESS, threadId, CLIENT_NICE_VALUE);

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  *
  * @param cpuTicks user and system time, in {@link #TICKS_PER_SECOND}
  */
-record ThreadStatus(String name, int niceValue, long cpuTicks) {
+record ThreadStatus(String name, int niceValue, int policy, long cpuTicks) {
     /** {@code USER_HZ}, which is part of the kernel's ABI. */
     static final int TICKS_PER_SECOND = 100;
 
@@ -24,6 +24,7 @@ record ThreadStatus(String name, int niceValue, long cpuTicks) {
     private static final int USER_TIME_INDEX = 11;
     private static final int SYSTEM_TIME_INDEX = 12;
     private static final int NICE_INDEX = 16;
+    private static final int POLICY_INDEX = 38;
 
     static int readCurrentThreadId() {
         try {
@@ -54,10 +55,11 @@ record ThreadStatus(String name, int niceValue, long cpuTicks) {
     static ThreadStatus readStatus(Path directory) throws IOException {
         String text = Files.readString(directory.resolve("stat"), StandardCharsets.ISO_8859_1);
         int nameEnd = text.lastIndexOf(')');
-        String[] fields = text.substring(nameEnd + 2).split(" ", NICE_INDEX + 2);
+        String[] fields = text.substring(nameEnd + 2).split(" ", POLICY_INDEX + 2);
         return new ThreadStatus(
                 text.substring(text.indexOf('(') + 1, nameEnd),
                 Integer.parseInt(fields[NICE_INDEX]),
+                Integer.parseInt(fields[POLICY_INDEX]),
                 Long.parseLong(fields[USER_TIME_INDEX]) + Long.parseLong(fields[SYSTEM_TIME_INDEX]));
     }
 }

@@ -108,8 +108,8 @@ class CpuMeterTest {
     private void writeStatus(String directory, int cpuTicks, int niceValue) throws IOException {
         writeFile(
                 directory + "/stat",
-                "1 (a (b) c) S 0 0 0 0 -1 0 0 0 0 0 %d %d 0 0 20 %d 1 0\n"
-                        .formatted(cpuTicks / 2, cpuTicks / 2, niceValue));
+                "1 (a (b) c) S 0 0 0 0 -1 0 0 0 0 0 %d %d 0 0 20 %d%s\n"
+                        .formatted(cpuTicks / 2, cpuTicks / 2, niceValue, " 0".repeat(33)));
     }
 
     private void writeFile(String path, String content) throws IOException {

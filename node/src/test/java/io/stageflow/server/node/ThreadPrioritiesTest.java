@@ -3,21 +3,17 @@ package io.stageflow.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.nio.file.Files;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
 class ThreadPrioritiesTest {
-    private static final int POLICY_INDEX = 38;
-
-    private final Callable<Integer> readPolicy = () -> {
-        String text = Files.readString(Path.of("/proc/thread-self/stat"));
-        return Integer.valueOf(text.substring(text.lastIndexOf(')') + 2).split(" ", -1)[POLICY_INDEX]);
-    };
+    private final Callable<Integer> readPolicy = () -> readStatus().policy();
 
     @Test
     void keepsThePriorityOfClientSessionsAndTheirQueries() throws Exception {
@@ -37,6 +33,28 @@ class ThreadPrioritiesTest {
                 priorities.updatePriorities(false);
             }
         }
+    }
+
+    @Test
+    void batchesAWorkerButNoThreadForWhichClientsWait() throws Exception {
+        ThreadPriorities priorities = new ThreadPriorities();
+        Callable<Integer> updatePolicy = () -> {
+            priorities.updateBatchThreads(Map.of(ThreadStatus.readCurrentThreadId(), readStatus()));
+            return readPolicy.call();
+        };
+        try (ExecutorService worker = Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name("worker").factory());
+                ExecutorService child = Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name("log-read").factory())) {
+            assertThat(worker.submit(updatePolicy).get()).isEqualTo(ThreadPriorities.SCHED_BATCH);
+            assertThat(worker.submit(() -> child.submit(readPolicy).get()).get())
+                    .isEqualTo(ThreadPriorities.SCHED_BATCH);
+            assertThat(child.submit(updatePolicy).get()).isEqualTo(ThreadPriorities.SCHED_OTHER);
+        }
+    }
+
+    private static ThreadStatus readStatus() throws IOException {
+        return ThreadStatus.readStatus(Path.of("/proc/thread-self"));
     }
 
     @Test

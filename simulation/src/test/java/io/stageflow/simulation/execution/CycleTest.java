@@ -21,10 +21,21 @@ class CycleTest {
         assertThat(getCycleNanos(fixture)).isZero();
 
         fixture.runLoad(2 * CAPACITY, 10);
-        assertThat(getCycleNanos(fixture)).isEqualTo(ControlSettings.MAX_CYCLE_NANOS);
+        assertThat(getCycleNanos(fixture))
+                .isBetween(2 * ControlSettings.MAX_CYCLE_NANOS, ControlSettings.MAX_OVERLOAD_CYCLE_NANOS);
 
         fixture.runLoad(0.5 * CAPACITY, 5);
         assertThat(getCycleNanos(fixture)).isZero();
+    }
+
+    @Test
+    void lastingOverloadSavesSyncsWithoutLosingGoodput() {
+        LoadFixture batching = createFixture();
+        LoadFixture control = createFixture(Mechanism.OVERLOAD_BATCHING);
+
+        assertThat(measureGoodput(batching)).isGreaterThan(0.98 * measureGoodput(control));
+        assertThat(getCycleNanos(control)).isEqualTo(ControlSettings.MAX_CYCLE_NANOS);
+        assertThat(batching.cluster.sumMetric("log_syncs")).isLessThan(0.7 * control.cluster.sumMetric("log_syncs"));
     }
 
     @Test
@@ -33,7 +44,7 @@ class CycleTest {
         LoadFixture withoutCycles = createFixture(Mechanism.CYCLES);
 
         assertThat(measureGoodput(withCycles)).isGreaterThan(0.98 * measureGoodput(withoutCycles));
-        assertThat(getCycleNanos(withCycles)).isEqualTo(ControlSettings.MAX_CYCLE_NANOS);
+        assertThat(getCycleNanos(withCycles)).isGreaterThan(ControlSettings.MAX_CYCLE_NANOS);
         assertThat(getCycleNanos(withoutCycles)).isZero();
     }
 

@@ -108,6 +108,8 @@ public final class StreamWriter {
         } else if (haveAllSessionsReturned || chunkCount >= MAX_PENDING_CHUNK_COUNT) {
             endLinger();
         } else if (appends.size() == 1) {
+            linger.setInterval(
+                    context.environment().getLoadMonitor().getAppendInterval().toMillis(), 0);
             flushTimer = context.schedule(
                     linger.getDelayNanos(
                             context.getNanoTime(),
