@@ -1,4 +1,4 @@
-# When all scanners lose most of their capacity, mail waits over a minute (SC1, open)
+# When all scanners lose most of their capacity, mail waits over a minute (SC1)
 
 **Found by** a developer, while fixing [CG2](bug-concurrency-collapses-on-slow-service.md). The bug is older than that fix.
 Three nodes received 30 messages/s, and each scan took 0.5 s. A proxy in front of clamd then cut each node to three concurrent calls, pings included.
@@ -22,3 +22,5 @@ The model has one node, a fixed admission window and no hedging. Its result depe
 
 B meets the bound in the model, but not on real processes: the p99 was 67 s and at least 43 s in two runs. So the model lacks part of the cause.
 A makes the result worse, so the model supports only the second of the likely causes.
+
+**Fixed later**: see [the load on a real scanner](scanner-load.md). The test is no longer an expected failure.
