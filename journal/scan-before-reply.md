@@ -25,4 +25,5 @@ Its time to be stored starts at the append, since the controller would take the 
   A prefix per mailbox would make a delivery's size grow with the square of its recipients.
 
 **Tests.** `RspamdPolicyTest` has a real Rspamd and a DNS server on loopback: SPF, DKIM and DMARC, but not ARC. `ScreeningTest` is the simulation.
-`bench faults` on four nodes with this setting checked 2,564 transactions without a violation; Rspamd refused none of those. [The load on scanners](scanner-load.md) has the other figures.
+`bench faults` on four nodes with this setting checked 2,564 transactions without a violation. On three nodes it checked 2,179, of which Rspamd rejected three quarters,
+and a `load` of 2,000 messages/s had 23,547 rejections, also without one. [The load on scanners](scanner-load.md) has the other figures.
