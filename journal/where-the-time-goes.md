@@ -226,3 +226,8 @@ I took it for real work at first. It now alternates the order.
 | Appends every 120 ms | 11 | -26% ± 1.8 | -6.6% | The admission window takes the linger for load, so this says nothing about its cost |
 
 The uncertainties are standard errors. Pairing on one CPU resolves about 5% in a single run, whereas machines differ by 30%.
+
+## Batching in an overload, on 72 nodes
+
+Question, written before the runs: do longer cycles and rarer appends on *all* nodes gain, and within the limits of latency? One machine could not resolve it, and the pairs above cannot either,
+because a node's peers pay for its packets. Two runs on 36 machines, with and without `disabled_mechanisms=overload_batching`.
