@@ -7,6 +7,7 @@ import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,6 +34,10 @@ final class SentDays {
             .map(Pattern::compile)
             .toList();
 
+    /** A case of the first form that needs neither folding nor a search. */
+    private static final Pattern USUAL_FORM =
+            Pattern.compile("(?:[A-Za-z]{3}, )?(?<day>[0-9]{1,2}) (?<month>[A-Za-z]{3}) (?<year>[0-9]{4}) ");
+
     private static final long MIN_EPOCH_DAY = LocalDate.of(1, 1, 1).toEpochDay();
     private static final long MAX_EPOCH_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
     private static final int VALUE_BYTES = 10;
@@ -41,21 +46,29 @@ final class SentDays {
 
     /** As in Dovecot, a value without a valid day means 1970-01-01, so that every message is in some range of days. */
     static LocalDate parseDay(String fieldValue) {
+        Matcher usual = USUAL_FORM.matcher(fieldValue);
+        if (usual.lookingAt() && MONTHS.contains(usual.group("month").toLowerCase(Locale.ROOT))) {
+            return createDay(usual);
+        }
         String folded = new String(TextFolding.foldText(ValueReader.removeComments(fieldValue)), UTF_8);
         for (Pattern form : DATE_FORMS) {
             Matcher matcher = form.matcher(folded);
             if (matcher.find()) {
-                int day = Integer.parseInt(matcher.group("day"));
-                int year = Integer.parseInt(matcher.group("year"));
-                int monthIndex = MONTHS.indexOf(matcher.group("month"));
-                // RFC 5322 4.3 defines years of two and three digits.
-                YearMonth month = YearMonth.of(
-                        year < 50 ? year + 2000 : year < 1000 ? year + 1900 : year,
-                        monthIndex < 0 ? Integer.parseInt(matcher.group("month")) : monthIndex + 1);
-                return month.isValidDay(day) ? month.atDay(day) : LocalDate.EPOCH;
+                return createDay(matcher);
             }
         }
         return LocalDate.EPOCH;
+    }
+
+    private static LocalDate createDay(Matcher matcher) {
+        int day = Integer.parseInt(matcher.group("day"));
+        int year = Integer.parseInt(matcher.group("year"));
+        int monthIndex = MONTHS.indexOf(matcher.group("month").toLowerCase(Locale.ROOT));
+        // RFC 5322 4.3 defines years of two and three digits.
+        YearMonth month = YearMonth.of(
+                year < 50 ? year + 2000 : year < 1000 ? year + 1900 : year,
+                monthIndex < 0 ? Integer.parseInt(matcher.group("month")) : monthIndex + 1);
+        return month.isValidDay(day) ? month.atDay(day) : LocalDate.EPOCH;
     }
 
     /** Returns a test of whether one of its lines is a day in {@code [startEpochDay, endEpochDay)}. */
