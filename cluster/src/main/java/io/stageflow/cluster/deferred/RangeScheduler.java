@@ -64,13 +64,22 @@ final class RangeScheduler {
     private static final int AGE_PER_OVERLOAD_HOLD = 10;
 
     /**
-     * Under overload, summarized outputs wait until they have used this share of their retention or their memory. A
-     * burst thus gets all CPU. A long overload holds no complete range, because searches read what is not indexed.
+     * Under overload, summarized outputs wait until they have used this share of their retention or their memory, so
+     * that a burst gets all CPU.
      */
-    private static final double MAX_IDLE_SUMMARY_SHARE = 0.5;
+    private static final double MAX_IDLE_SUMMARY_SHARE = 0.75;
+
+    /** The same after the first minute, when no complete range waits either: searches read what is not indexed. */
+    private static final double MAX_LONG_IDLE_SUMMARY_SHARE = 0.5;
 
     /** Up to this share, they wait for this node rather than travel to another. */
-    private static final double MAX_QUEUED_SUMMARY_SHARE = 0.75;
+    private static final double MAX_QUEUED_SUMMARY_SHARE = 0.9;
+
+    /**
+     * Beside summarized outputs, a backlog below this share of the cap is not deferred once it is older than they can
+     * be. A change of leader leaves one, and a busy leader may refuse some requests for hours.
+     */
+    private static final double MAX_REMAINDER_CAP_SHARE = 0.1;
 
     /** A range in progress. */
     private static final class Assignment {
@@ -301,7 +310,7 @@ final class RangeScheduler {
                 assignment.summaries.releaseSummaries(recordPush, isOverloaded ? request.getEndSequence() : 0);
             }
         }
-        return true;
+        return assignRemainder(backlog);
     }
 
     private boolean canWait(Range summarizedRange) {
@@ -309,10 +318,22 @@ final class RangeScheduler {
         double usedShare = Math.max(
                 context.recordPush().getFillRatio(),
                 (double) history.getAgeNanos(nowNanos, summarizedRange.start()) / RecordPush.RETENTION_NANOS);
-        boolean isLongOverload = nowNanos - overloadStartNanos >= RecordPush.RETENTION_NANOS;
         boolean isComplete = summarizedRange.start() + rangeLength <= coverage.getLastSequence() + 1;
-        return (usedShare < MAX_IDLE_SUMMARY_SHARE && !(isLongOverload && isComplete))
-                || (usedShare < MAX_QUEUED_SUMMARY_SHARE && !processors.hasLocalCredit(Urgency.DUE));
+        boolean mayIdle = nowNanos - overloadStartNanos < ControlSettings.FULL_DEFERRAL_NANOS
+                ? usedShare < MAX_IDLE_SUMMARY_SHARE
+                : usedShare < MAX_LONG_IDLE_SUMMARY_SHARE && !isComplete;
+        return mayIdle || (usedShare < MAX_QUEUED_SUMMARY_SHARE && !processors.hasLocalCredit(Urgency.DUE));
+    }
+
+    /** Returns false if there are no credits for all of a small remainder. */
+    private boolean assignRemainder(SequenceSet backlog) {
+        SequenceSet remainder = backlog.copy();
+        remainder.removeRange(
+                history.findSequenceAtAge(context.getNanoTime(), 2 * RecordPush.RETENTION_NANOS) + 1,
+                coverage.getLastSequence() + 1);
+        return !isOverloaded
+                || (double) SequenceSets.countSequences(remainder) > MAX_REMAINDER_CAP_SHARE * computeCapCount()
+                || assignSequences(remainder, Urgency.DUE);
     }
 
     /** Like {@link #findNextRange}, but returns null if the range waits for more outputs. */

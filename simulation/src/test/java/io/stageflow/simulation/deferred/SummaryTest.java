@@ -111,20 +111,32 @@ class SummaryTest {
         fixture.emitOutputs(100, 5);
         assertThat(fixture.sumProcessedCounts()).as("a short overload").isZero();
 
-        fixture.emitOutputs(100, 25);
-        assertThat(fixture.sumProcessedCounts()).as("a long overload").isGreaterThan(2800);
+        fixture.emitOutputs(100, 65);
+        assertThat(fixture.sumProcessedCounts()).as("a long overload").isGreaterThan(6800);
 
         fixture.pushesSummaries = false;
         fixture.emitOutputs(100, 20);
         fixture.simulation.advanceTime(Duration.ofSeconds(10));
         // One range may have outputs of both kinds.
-        assertThat(fixture.sumProcessedCounts()).isBetween(3000L - 64, 3000L + 64);
+        assertThat(fixture.sumProcessedCounts()).isBetween(7000L - 64, 7000L + 64);
         assertThat(fixture.processedCounts[fixture.leaderId]).isEqualTo(fixture.sumProcessedCounts());
         assertThat(fixture.getLeaderMetric("deferred_backlog_items")).isBetween(2000.0 - 64, 2000.0 + 64);
 
         fixture.isOverloaded = false;
         fixture.simulation.runUntil(
                 () -> fixture.getLeaderMetric("deferred_backlog_items") == 0, Duration.ofSeconds(20));
+    }
+
+    @Test
+    void leaderThatStaysOverloadedProcessesWhatItsPredecessorLeft() {
+        DeferredFixture fixture = new DeferredFixture(1, /* keepsResults= */ true);
+        fixture.isOverloaded = true;
+        fixture.pushesSummaries = true;
+        fixture.emitOutputs(100, 20);
+        fixture.leaderId = 1;
+        fixture.emitOutputs(100, 38);
+
+        assertThat(fixture.getLeaderMetric("deferred_backlog_age_seconds")).isBetween(1.0, 15.0);
     }
 
     private void startCluster(long seed, Consumer<SimulatedMachine<?>> configureMachine) {
