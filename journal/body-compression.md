@@ -98,3 +98,21 @@ Huffman coding is forced on. Decompression gained at most 10%.
 zstd-jni creates the context and sets the level through the foreign function API, which may bind to RocksDB's zstd, but `setMinMatch` and its siblings use JNI.
 One version of zstd would then write to the structure of another. The disassembled classes showed that; no failure was observed.
 A binding of our own would avoid it, for about 0.4% of a message's CPU.
+
+## Less effort under saturation
+
+In an overload zstd was the largest single cost: 110 of 660 µs on a local node. Space is paid for as long as mail is kept, but CPU is scarce only while a node is saturated.
+A node above 75% of its CPU now uses faster parameters, through a binding of our own for three functions. Bytes and µs per message without attachments, alternating in one process:
+
+| `minMatch`; `hashLog`; `targetLength` | `inbound`, 19.7 KB | `corpus` up to 8 KiB | Above |
+|---|---|---|---|
+| Level 1 | 6,447; 69 | 1,620; 16.4 | 7,100; 63 |
+| 7; 12; 2 | 6,832; 55 | 1,693; 13.9 | 7,474; 54 |
+| **7; 11; 5 (chosen)** | 7,409; 45 | 1,847; 11.7 | 8,282; 46 |
+| 7; 11; 16 | 8,988; 38 | 2,142; 9.4 | 9,700; 38 |
+| Huffman coding alone | 12,360; 29 | 2,383; 7.0 | 13,115; 26 |
+| LZ4 | 9,540; 50 | 2,160; 7.4 | 9,613; 44 |
+
+Sending a byte and writing it twice costs an estimated 3-6 ns, so the rows below the chosen one gain nothing. The corpus, which chose nothing here, grows by 14-17%.
+[On nodes](summaries.md#on-nodes), six pairs saved 11%, 2.9%, 2.7%, 1.7%, 1.7% and -0.6% of the CPU; the first was disturbed. The log of `inbound` mail grew by 3-5%.
+Random bytes cost 0.2 µs per KB at any level, so attachments needed no path of their own.

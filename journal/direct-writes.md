@@ -33,4 +33,5 @@ The simulated disk has no padding. It tears writes and leaves zeros, and `Direct
 
 ## Result
 
-RESULT
+On 100 nodes, one run each, the write thread fell from 7.1% of the bad day's profile to 4.7%, and `pwrite` from 4.2% to 1.3% (38ef07e6 and 970f1ece). Reads of the log for
+clients and scrubbing now reach the disk, and were 1.4% there. A paired run with only this switch failed to start, so there is none.
