@@ -25,6 +25,9 @@ public final class FormatVersions {
     /** Exclusions in the message log, and streams that are closed individually because their epochs are unordered. */
     public static final int LOG_EXCLUSIONS = 7;
 
+    /** Partitions that keep the applied sequences of many writers in one entry. */
+    public static final int SEQUENCE_BLOCKS = 9;
+
     /** Summaries of bodies that travel with deliveries and ranges, and ranges of over 512 messages. */
     public static final int SUMMARIES = 10;
 

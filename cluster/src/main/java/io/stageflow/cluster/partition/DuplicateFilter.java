@@ -36,7 +36,7 @@ public final class DuplicateFilter {
         for (StreamDeliveries.Builder deliveries : batch.getStreamsBuilderList()) {
             SequenceSet applied;
             try {
-                applied = KeyedStateMachine.readAppliedSequences(state, deliveries.getStream());
+                applied = AppliedSequenceTable.readSequences(state, deliveries.getStream());
             } catch (UncheckedIOException _) {
                 return routed; // The replica handles the failure when it applies the batch.
             }

@@ -7,7 +7,6 @@ import static io.stageflow.cluster.partition.PartitionLayout.writeNumber;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.graph.proto.ForwardedRecord;
-import io.stageflow.cluster.keyed.proto.AppliedSequences;
 import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.BatchOutcomes;
 import io.stageflow.cluster.keyed.proto.CommandResult;
@@ -46,7 +45,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -240,7 +238,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
         StreamFloors.raiseFloor(
                 state, stream.toBuilder().setEpoch(stream.getEpoch() + 1).build());
         if (StreamFloors.hasAppliedSequences(state, stream)
-                && !readAppliedSequences(state, stream).contains(messageId.sequence())) {
+                && !AppliedSequenceTable.readSequences(state, stream).contains(messageId.sequence())) {
             openTransaction(range.partitionId(), state).addRelease(record.getKey(), record.getBodyReference());
         }
         return CommandResult.newBuilder().setResult(ByteString.EMPTY).build().toByteArray();
@@ -372,13 +370,6 @@ public final class KeyedStateMachine implements GroupStateMachine {
         return readNumber(state, PartitionLayout.REPLAY_ID_KEY);
     }
 
-    static SequenceSet readAppliedSequences(KeyValueReader state, StreamKey stream) {
-        return SequenceSet.fromDeltas(Codec.decodeTrusted(
-                        AppliedSequences::parseFrom,
-                        state.get(createStreamKey(stream, PartitionLayout.APPLIED_SEQUENCES)))
-                .getDeltasList());
-    }
-
     private static byte[] endReplay(KeyValueTransaction state, ReplayEnd end, int formatVersion) {
         if (end.getReplayId() == getReplayId(state)) {
             state.delete(PartitionLayout.REPLAY_ID_KEY);
@@ -401,6 +392,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
     private byte[] applyBatches(KeyRange range, GroupTransaction state, PartitionOperation operation) {
         long replayId = getReplayId(state);
         StageTransaction transaction = openTransaction(range.partitionId(), state, operation);
+        AppliedSequenceTable sequences = new AppliedSequenceTable(state, operation.getFormatVersion());
         BatchOutcomes.Builder outcomes = BatchOutcomes.newBuilder();
         for (ByteString encodedBatch : operation.getDeliveries().getBatchesList()) {
             DeliveryBatch batch = Codec.decodeTrusted(DeliveryBatch::parseFrom, encodedBatch.toByteArray());
@@ -408,23 +400,24 @@ public final class KeyedStateMachine implements GroupStateMachine {
                     batch.getReplayId() == replayId
                                     && range.containsKeys(batch)
                                     && ItemApplier.canApply(transaction, batch)
-                            ? applyBatch(state, transaction, batch)
+                            ? applyBatch(state, transaction, sequences, batch)
                             : BatchOutcome.BATCH_REJECTED);
         }
+        sequences.flushBlocks();
         transaction.flushOutputs();
         return outcomes.build().toByteArray();
     }
 
-    private BatchOutcome applyBatch(GroupTransaction state, StageTransaction transaction, DeliveryBatch batch) {
+    private BatchOutcome applyBatch(
+            GroupTransaction state, StageTransaction transaction, AppliedSequenceTable sequences, DeliveryBatch batch) {
         boolean hasDuplicates = false;
         Map<StreamKey, SequenceSet> appliedByStream = new LinkedHashMap<>();
-        Function<StreamKey, SequenceSet> loader = stream -> readAppliedSequences(state, stream);
         for (StreamDeliveries deliveries : batch.getStreamsList()) {
             if (StreamFloors.isClosed(state, deliveries.getStream())) {
                 hasDuplicates = true;
                 continue;
             }
-            SequenceSet applied = appliedByStream.computeIfAbsent(deliveries.getStream(), loader);
+            SequenceSet applied = appliedByStream.computeIfAbsent(deliveries.getStream(), sequences::getSequences);
             if (deliveries.getUnrelatedDeltasCount() > 0) {
                 applied.addAll(SequenceSet.fromDeltas(deliveries.getUnrelatedDeltasList()));
             }
@@ -448,12 +441,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
             if (stream.equals(batch.getWatermarkStream())) {
                 applied.addRange(0, batch.getWatermark());
             }
-            state.put(
-                    createStreamKey(stream, PartitionLayout.APPLIED_SEQUENCES),
-                    AppliedSequences.newBuilder()
-                            .addAllDeltas(applied.toDeltas())
-                            .build()
-                            .toByteArray());
+            sequences.putSequences(stream, applied);
         });
         if (batch.hasForwarded()) {
             List<ForwardedRecord> records = OutboxTable.takeNewRecords(state, batch.getForwarded());

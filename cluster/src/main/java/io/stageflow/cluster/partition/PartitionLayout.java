@@ -42,6 +42,7 @@ public final class PartitionLayout {
     static final byte RELEASE_TABLE = 6;
     static final byte FAILED_ITEM_TABLE = 16;
     static final byte FLOOR_TABLE = 20;
+    static final byte SEQUENCE_BLOCK_TABLE = 21;
 
     static final byte APPLIED_SEQUENCES = 0;
     static final byte LOWEST_PENDING_COMMAND = 2;

@@ -248,7 +248,7 @@ public final class PartitionReplay {
             if (StreamFloors.isClosed(state, streamKey)) {
                 return CompletableFuture.completedFuture(null);
             }
-            SequenceSet covered = KeyedStateMachine.readAppliedSequences(state, streamKey);
+            SequenceSet covered = AppliedSequenceTable.readSequences(state, streamKey);
             return Futures.repeatWhileTrue(
                     environment,
                     () -> inventory

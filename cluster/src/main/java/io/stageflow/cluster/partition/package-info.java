@@ -28,6 +28,7 @@
  * 19                                  -> the first parts of a value that a split is copying
  * 20 nodeId(4)                        -> floor: lower epochs are closed (8)
  * 20 nodeId(4) epoch(8)               -> 1 (1): the stream with this unordered epoch is closed
+ * 21 nodeId/128(4)                    -> by nodeId%128: epoch (8), end (8) of the applied sequences from 0, or 0
  * 28                                  -> time of the last confirmed loss at format 2, in epoch seconds (8)
  * 29                                  -> loss number (8); if absent, the loss generation
  * 32 stateName key entryKey           -> a value of another state
