@@ -86,20 +86,20 @@ final class RefusalTable {
     /** Returns the index of the entry for {@code hash}, or else of the entry that it would replace. */
     private int findIndex(long hash, long epochSecond) {
         int startIndex = getBucketIndex(hash);
-        int fingerprint = getFingerprint(hash);
-        int nowUnits = (int) (epochSecond / SECONDS_PER_UNIT);
-        // The age and the inverted offset share an int, so that finding the first oldest entry needs no branch.
-        int maxRank = 0;
-        for (int offset = 0; offset < BUCKET_SIZE; offset++) {
-            int entry = entries[startIndex + offset];
-            if (entry == 0 || (entry & FINGERPRINT_MASK) == fingerprint) {
-                return startIndex + offset;
+        int oldestIndex = startIndex;
+        int oldestAge = -1;
+        for (int index = startIndex; index < startIndex + BUCKET_SIZE; index++) {
+            int entry = entries[index];
+            if (entry == 0 || (entry & FINGERPRINT_MASK) == getFingerprint(hash)) {
+                return index;
             }
-            int ageFactor = 1 + (entry & SUSPECTED_BIT) / SUSPECTED_BIT * (SUSPECTED_AGE_FACTOR - 1);
-            maxRank = Math.max(
-                    maxRank, ((nowUnits - entry) & TIME_MASK) * ageFactor * BUCKET_SIZE + BUCKET_SIZE - 1 - offset);
+            int age = getAgeSeconds(entry, epochSecond) * ((entry & SUSPECTED_BIT) == 0 ? 1 : SUSPECTED_AGE_FACTOR);
+            if (age > oldestAge) {
+                oldestAge = age;
+                oldestIndex = index;
+            }
         }
-        return startIndex + BUCKET_SIZE - 1 - maxRank % BUCKET_SIZE;
+        return oldestIndex;
     }
 
     private static int getBucketIndex(long hash) {

@@ -1,7 +1,6 @@
 package io.stageflow.mail.sender;
 
 import io.stageflow.mail.proto.SenderHistory;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -28,23 +27,11 @@ final class ReputationTable {
 
     private static final int MAX_UNSHARED_KEY_COUNT = 6 * 1024;
 
-    @SuppressWarnings("serial") // Never serialized.
-    private static final class HistoryMap extends Long2LongLinkedOpenHashMap {
-        /** Loads the cache lines that a lookup of {@code senderKey} probes first. */
-        long prefetchEntry(long senderKey) {
-            int index = (int) HashCommon.mix(senderKey) & mask;
-            return key[index] | value[index];
-        }
-    }
-
     private final int capacityPerList;
     private final int minVerdictCount;
-    private final HistoryMap goodHistories = new HistoryMap();
-    private final HistoryMap otherHistories = new HistoryMap();
+    private final Long2LongLinkedOpenHashMap goodHistories = new Long2LongLinkedOpenHashMap();
+    private final Long2LongLinkedOpenHashMap otherHistories = new Long2LongLinkedOpenHashMap();
     private final LongLinkedOpenHashSet unsharedKeys = new LongLinkedOpenHashSet();
-
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads that fill the cache.
-    private long prefetchedBits;
 
     ReputationTable(int capacityPerList, int minVerdictCount) {
         this.capacityPerList = capacityPerList;
@@ -78,20 +65,11 @@ final class ReputationTable {
         storeHistory(key, history, shift > 0 || classifyHistory(history) != classifyHistory(previous));
     }
 
-    /** Merges the histories of a partner's gossip. Their cache misses overlap as in {@link RefusalTable}. */
-    void mergeHistories(List<SenderHistory> histories, long epochSecond) {
-        for (SenderHistory history : histories) {
-            prefetchedBits |=
-                    goodHistories.prefetchEntry(history.getKey()) | otherHistories.prefetchEntry(history.getKey());
-        }
-        histories.forEach(history -> mergeHistory(history, epochSecond));
-    }
-
     /**
      * Adopts a partner's history if it has more verdicts, or is newer with at least half as many. Histories are never
      * added together, so one that arrives on several paths counts once.
      */
-    private void mergeHistory(SenderHistory shared, long epochSecond) {
+    void mergeHistory(SenderHistory shared, long epochSecond) {
         long local = readHistory(shared.getKey(), epochSecond);
         long remote = packHistory(
                 Integer.toUnsignedLong(shared.getEpochSecond()), shared.getHamCount(), shared.getSpamCount());

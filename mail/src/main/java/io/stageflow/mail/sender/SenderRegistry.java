@@ -258,8 +258,8 @@ public final class SenderRegistry {
         }
         if (gossip.getFormatVersion() == FORMAT_VERSION) {
             long epochSecond = getEpochSecond();
-            addresses.mergeHistories(gossip.getAddressesList(), epochSecond);
-            networks.mergeHistories(gossip.getNetworksList(), epochSecond);
+            gossip.getAddressesList().forEach(history -> addresses.mergeHistory(history, epochSecond));
+            gossip.getNetworksList().forEach(history -> networks.mergeHistory(history, epochSecond));
             refusals.recordSharedRefusals(gossip::getRefusedKeys, gossip.getRefusedKeysCount(), false, epochSecond);
             refusals.recordSharedRefusals(
                     gossip::getRefusedSuspectedKeys, gossip.getRefusedSuspectedKeysCount(), true, epochSecond);
