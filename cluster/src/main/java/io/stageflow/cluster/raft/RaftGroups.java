@@ -63,9 +63,6 @@ public interface RaftGroups {
     /** Sets how long a follower that may still run is silent before it loses its vote. */
     void setDemotionDelay(Duration demotionDelay);
 
-    /** Lets a simulation copy writes and batch followers without the load, and from a replica's first entry. */
-    void treatNodesAsLoaded();
-
     /** Returns the groups that have a replica on this node, in ascending order. */
     List<Integer> listLocalGroups();
 

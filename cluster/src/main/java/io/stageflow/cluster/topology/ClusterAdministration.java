@@ -90,11 +90,6 @@ public final class ClusterAdministration {
         groups.setDemotionDelay(demotionDelay);
     }
 
-    /** See {@link RaftGroups#treatNodesAsLoaded}. */
-    public void treatNodesAsLoaded() {
-        groups.treatNodesAsLoaded();
-    }
-
     /** Throws if this build cannot read the cluster's formats, and stops the node if a later map has such formats. */
     public void requireKnownFormats() {
         FormatUpgrade.checkVersion(membership.getMap(), FormatVersions.NEWEST);

@@ -248,7 +248,7 @@ final class ScenarioCluster {
         node.getDeliveryForwarder().setMinRelayNodeCount(minRelayNodeCount);
         node.getAdministration().setDemotionDelay(demotionDelay);
         if (areNodesLoaded) {
-            node.getAdministration().treatNodesAsLoaded();
+            node.getMembership().getPeerHealth().setMinLoadedUtilization(0);
         }
         archiveSettings.ifPresent(node::enableArchive);
         node.start();

@@ -317,9 +317,6 @@ final class DeferredFixture {
         public void setDemotionDelay(Duration demotionDelay) {}
 
         @Override
-        public void treatNodesAsLoaded() {}
-
-        @Override
         public List<Integer> listLocalGroups() {
             return memberIds.contains(environment.getNodeId()) ? List.of(0) : List.of();
         }

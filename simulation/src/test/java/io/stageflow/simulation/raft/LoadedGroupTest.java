@@ -135,19 +135,6 @@ class LoadedGroupTest {
                 .containsOnly(lastOperationId);
     }
 
-    @Test
-    void newProcessesCopyNothingUntilTheirResultsWereCompared() {
-        cluster.nodes
-                .listRunningNodes()
-                .forEach(node -> node.membership().getPeerHealth().setMinLoadedUtilization(0));
-        replicateOperations(200);
-        assertThat(cluster.sumMetric("raft_copied_entries")).isZero();
-
-        replicateOperations(200);
-
-        assertThat(cluster.sumMetric("raft_copied_entries")).isGreaterThan(200);
-    }
-
     private void assertReplicasHaveAllOperations() {
         assertThat(cluster.listStates(GROUP_ID))
                 .allSatisfy(state -> assertThat(LongStream.rangeClosed(1, lastOperationId))

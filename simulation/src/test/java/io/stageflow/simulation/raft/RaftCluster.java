@@ -101,7 +101,7 @@ final class RaftCluster {
                 new MapStateMachine());
         groups.setDemotionDelay(demotionDelay);
         if (areNodesLoaded) {
-            groups.treatNodesAsLoaded();
+            membership.getPeerHealth().setMinLoadedUtilization(0);
         }
         groups.start();
         membership.startHeartbeats();
@@ -142,7 +142,8 @@ final class RaftCluster {
     /** From now on, leaders batch the entries of one follower, and followers store the leader's writes. */
     void treatNodesAsLoaded() {
         areNodesLoaded = true;
-        nodes.listRunningNodes().forEach(node -> node.groups().treatNodesAsLoaded());
+        nodes.listRunningNodes()
+                .forEach(node -> node.membership().getPeerHealth().setMinLoadedUtilization(0));
     }
 
     void setDemotionDelay(Duration delay) {

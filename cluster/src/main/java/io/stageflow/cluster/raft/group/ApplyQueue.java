@@ -167,7 +167,7 @@ final class ApplyQueue {
     private CompletableFuture<byte @Nullable []> addEntry(RaftEntry entry, boolean needsResult) {
         admittedIndex = entry.getIndex();
         EntryWrites receivedWrites = leaderWrites.removeThrough(admittedIndex);
-        EntryWrites writes = needsResult || !context.mayCopyWrites(state) ? null : receivedWrites;
+        EntryWrites writes = needsResult ? null : receivedWrites;
         return addStep(
                 entry.getSerializedSize() + (writes == null ? 0 : writes.getSerializedSize()),
                 entry.hasOperation(),

@@ -8,7 +8,6 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftMethods;
 import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.GroupMessageBatch;
-import io.stageflow.cluster.raft.wal.GroupState;
 import io.stageflow.cluster.raft.wal.HighWaterMarks;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
@@ -32,7 +31,6 @@ public final class RaftContext {
     public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
     private static final int MAX_FRAME_SIZE_BYTES = 64 << 10;
-    private static final int MIN_EXECUTED_ENTRY_COUNT = 256;
 
     public final NodeEnvironment environment;
     public final int nodeId;
@@ -50,7 +48,6 @@ public final class RaftContext {
     /** The threads of the {@link ApplyQueue}s, or null with one core. Their reads of the store may block. */
     final @Nullable TaskExecutor stateMachineExecutor;
 
-    private long minExecutedEntryCount = MIN_EXECUTED_ENTRY_COUNT;
     long copiedEntryCount;
     long lateCommitCount;
 
@@ -94,20 +91,6 @@ public final class RaftContext {
     /** Returns the bound on the log positions of all groups together, so a busy group uses what idle ones do not. */
     public long getPositionBudgetBytes() {
         return MemoryShare.RAFT_LOGS.getBytes(environment) / 4;
-    }
-
-    /**
-     * Whether the replica may send or adopt writes. Code and settings change only with a start, so a new process first
-     * executes entries itself, for the checksums to show whether its results differ (I14).
-     */
-    boolean mayCopyWrites(GroupState state) {
-        return state.getExecutedEntryCount() >= minExecutedEntryCount;
-    }
-
-    /** See {@link io.stageflow.cluster.raft.RaftGroups#treatNodesAsLoaded}. */
-    public void treatNodesAsLoaded() {
-        health.setMinLoadedUtilization(0);
-        minExecutedEntryCount = 0;
     }
 
     public void setReplicaCount(int replicaCount) {

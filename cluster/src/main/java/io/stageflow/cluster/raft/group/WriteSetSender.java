@@ -39,7 +39,6 @@ final class WriteSetSender {
         queuesByFollowerId.keySet().retainAll(followerIds);
         for (int followerId : followerIds) {
             if (isEnabled
-                    && context.mayCopyWrites(state)
                     && context.health.isLoaded(followerId)
                     && !context.health.isStarved(followerId)
                     && !context.health.isSuspected(followerId)) {

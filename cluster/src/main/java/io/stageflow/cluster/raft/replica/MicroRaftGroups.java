@@ -124,11 +124,6 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     @Override
-    public void treatNodesAsLoaded() {
-        context.treatNodesAsLoaded();
-    }
-
-    @Override
     public void setDemotionDelay(Duration demotionDelay) {
         context.partnerAbsences.setDemotionDelay(demotionDelay);
     }

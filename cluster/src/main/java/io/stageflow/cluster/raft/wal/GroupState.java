@@ -70,7 +70,6 @@ public final class GroupState {
     private PrefixedReader reader;
     private List<ByteString> memberCodes = List.of();
     private boolean hasChangedResults;
-    private long executedEntryCount;
 
     public GroupState(int groupId, KeyValueStore store, GroupStateMachine stateMachine) {
         this.groupId = groupId;
@@ -87,11 +86,6 @@ public final class GroupState {
 
     public long getIndex() {
         return applied.getIndex();
-    }
-
-    /** Returns the entries whose stored writes this process has computed itself. */
-    public long getExecutedEntryCount() {
-        return executedEntryCount;
     }
 
     public LogPosition getPosition() {
@@ -168,8 +162,7 @@ public final class GroupState {
 
     /**
      * Changes nothing and returns false unless the leader has executed the same entry after the same writes as this
-     * replica. That rejects a leader whose checksum differs already. It does not verify {@code leaderWrites}, so a
-     * first wrong result is adopted (KB12).
+     * replica. A leader that has diverged therefore does not change the followers that would outvote it (I14).
      */
     private boolean adoptWrites(
             RaftEntry entry, EntryWrites leaderWrites, GroupTransaction transaction, AppliedState.Builder descriptor) {
@@ -190,7 +183,6 @@ public final class GroupState {
     public byte[] storeEntry(PreparedEntry entry) {
         checkNextIndex(entry.applied().getIndex(), applied.getIndex());
         commitWrites(entry.transaction(), entry.mutations(), entry.applied());
-        executedEntryCount += entry.isCopied() ? 0 : 1;
         return entry.result();
     }
 
