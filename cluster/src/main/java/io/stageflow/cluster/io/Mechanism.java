@@ -21,10 +21,7 @@ public enum Mechanism {
     DELIVERY_BATCHING,
     /** Disabled: a saturated writer skips no delivery round, and its mail arrives 0.3 s sooner on average. */
     LONG_ROUNDS,
-    /**
-     * Disabled: loaded followers execute every entry too, so the checksums show each wrong result of a leader. See
-     * {@code journal/copied-writes.md}.
-     */
+    /** Disabled: all three members execute every entry, also under load. See {@code journal/copied-writes.md}. */
     COPIED_WRITES,
     /**
      * Disabled: a loaded leader sends each entry to both followers at once, so the third copy is not up to a second

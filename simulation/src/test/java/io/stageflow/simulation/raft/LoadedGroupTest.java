@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.simulation.SimulatedMachine;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** On loaded nodes, followers store the leader's writes, and one of them gets its entries in batches. */
+/** On loaded nodes, one follower gets its entries in batches, and stores the leader's writes. */
 class LoadedGroupTest {
     private static final int GROUP_ID = 0;
     private static final byte[] LAST_SEQUENCE_KEY = {0, 0, 0, GROUP_ID, 0};
@@ -33,7 +32,7 @@ class LoadedGroupTest {
 
     @ParameterizedTest(name = "coreCount={0}")
     @ValueSource(ints = {1, 4})
-    void followersExecuteOneEntryInSixteen(int coreCount) {
+    void oneFollowerStoresTheWritesOfTheOtherTwoMembers(int coreCount) {
         cluster = startCluster(coreCount);
         replicateOperations(OPERATION_COUNT);
         assertThat(cluster.sumMetric("raft_copied_entries")).isZero();
@@ -43,7 +42,7 @@ class LoadedGroupTest {
         replicateOperations(OPERATION_COUNT);
         cluster.simulation.advanceTime(Duration.ofSeconds(2));
 
-        assertThat(cluster.sumMetric("raft_copied_entries") - copiedCount).isEqualTo(2 * OPERATION_COUNT * 15 / 16);
+        assertThat(cluster.sumMetric("raft_copied_entries") - copiedCount).isEqualTo(OPERATION_COUNT);
         assertThat(cluster.nodes.listRunningNodes().stream()
                         .flatMap(node -> node.groups().listReplicaStatuses().stream()))
                 .allMatch(status -> status.divergentNodeIds().isEmpty());
@@ -84,10 +83,11 @@ class LoadedGroupTest {
         assertThat(replicateOperations(1)).isLessThan(Duration.ofSeconds(2));
     }
 
-    @Test
-    void followerWithOtherStateIsFoundAndRebuilt() {
+    @ParameterizedTest(name = "offsetFromLeader={0}")
+    @ValueSource(ints = {1, 2})
+    void followerWithOtherStateChangesNoResult(int offsetFromLeader) {
         loadNodes();
-        SimulatedMachine<RaftCluster.Node> follower = getMember(1);
+        SimulatedMachine<RaftCluster.Node> follower = getMember(offsetFromLeader);
         byte[] entryKey = {0, 0, 0, GROUP_ID, 0, 0, 0, 0, 0, 0, 0, 0, 0};
         // The follower takes all later operations for duplicates, if it executes them.
         for (long id = lastOperationId + 1; id <= lastOperationId + 20; id++) {
@@ -118,7 +118,6 @@ class LoadedGroupTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "KB12", message = "replicas with a wrong result")
     void leaderThatDivergesUnderLoadIsOutvoted() {
         loadNodes();
         overwriteEntry(getMember(0), LAST_SEQUENCE_KEY, 100);
@@ -133,6 +132,24 @@ class LoadedGroupTest {
                 .extracting(state -> SequenceStateMachine.findSequence(state, lastOperationId))
                 .as("replicas with a wrong result")
                 .containsOnly(lastOperationId);
+    }
+
+    @ParameterizedTest(name = "offsetFromLeader={0}")
+    @ValueSource(ints = {1, 2})
+    void followerAppliesItsEntriesWhileTheOtherCannotVerifyThem(int offsetFromLeader) {
+        loadNodes();
+        SimulatedMachine<RaftCluster.Node> follower = getMember(3 - offsetFromLeader);
+        cluster.nodes
+                .getNetwork()
+                .setLinkBlocked(
+                        getMember(offsetFromLeader).getNodeId(), getMember(0).getNodeId(), true);
+
+        replicateOperations(10);
+        cluster.simulation.advanceTime(Duration.ofSeconds(2));
+
+        assertThat(SequenceStateMachine.findSequence(
+                        follower.getNode().groups().getLocalState(GROUP_ID), lastOperationId))
+                .isEqualTo(lastOperationId);
     }
 
     private void assertReplicasHaveAllOperations() {

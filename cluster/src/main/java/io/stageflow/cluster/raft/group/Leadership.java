@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -310,8 +311,9 @@ public final class Leadership {
     void onTick() {
         followers.onTick();
         List<Integer> followerIds = listFollowerIds();
-        writeSets.selectReceivers(followerIds);
-        batching.onTick(followerIds, isSettled() && !transfer.isActive());
+        boolean isSettled = isSettled() && !transfer.isActive();
+        batching.onTick(followerIds, isSettled);
+        writeSets.onTick(followerIds, isSettled, batching::isBatched);
         members.onTick();
         sendWithheldRequests();
         sendQueryChecks();
@@ -331,8 +333,12 @@ public final class Leadership {
         }
     }
 
-    /** A follower for which {@code isDivergent} holds has another state, and is no target of a transfer. */
-    public void setDivergenceTest(IntPredicate isDivergent) {
+    /**
+     * A follower for which {@code isDivergent} holds has another state, and is no target of a transfer. See
+     * {@link WriteSetSender#matchedIndexes} for the other argument.
+     */
+    public void setChecksumResults(IntPredicate isDivergent, IntToLongFunction matchedIndexes) {
+        writeSets.matchedIndexes = matchedIndexes;
         this.isDivergent = isDivergent;
     }
 

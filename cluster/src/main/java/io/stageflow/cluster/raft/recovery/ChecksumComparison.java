@@ -101,6 +101,11 @@ public final class ChecksumComparison {
         hasSteppedDown = false;
     }
 
+    /** Returns the last index at which the follower's checksum equalled this leader's, or 0 after a difference. */
+    public long getMatchedIndex(int followerId) {
+        return lastMatchIndexes.getOrDefault(followerId, 0L);
+    }
+
     public boolean isDivergent(int nodeId) {
         return firstMismatchIndexes.containsKey(nodeId);
     }

@@ -270,7 +270,7 @@ final class Replica {
         Leadership leadership = getLeadership();
         checksums.onTick(leadership == null ? List.of() : leadership.listFollowerIds());
         if (leadership != null) {
-            leadership.setDivergenceTest(checksums::isDivergent);
+            leadership.setChecksumResults(checksums::isDivergent, checksums::getMatchedIndex);
         }
         try {
             if (member != null) {

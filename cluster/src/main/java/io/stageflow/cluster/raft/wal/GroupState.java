@@ -161,8 +161,8 @@ public final class GroupState {
     }
 
     /**
-     * Changes nothing and returns false unless the leader has executed the same entry after the same writes as this
-     * replica. A leader that has diverged therefore does not change the followers that would outvote it (I14).
+     * Changes nothing and returns false unless {@code leaderWrites} are of the same entry, and follow the same writes
+     * as this replica has. The leader sends only those that the third member has computed too.
      */
     private boolean adoptWrites(
             RaftEntry entry, EntryWrites leaderWrites, GroupTransaction transaction, AppliedState.Builder descriptor) {
