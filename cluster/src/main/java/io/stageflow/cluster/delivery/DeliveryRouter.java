@@ -122,7 +122,11 @@ public final class DeliveryRouter {
         this.forwarder = forwarder;
         credits = forwarder.getCredits();
         rounds = new RoundTimer(
-                environment, forwarder.writerLinger, () -> flushQueues(lingeringQueues, false), this::flushLateQueues);
+                environment,
+                membership.getPeerHealth(),
+                forwarder.writerLinger,
+                () -> flushQueues(lingeringQueues, false),
+                this::flushLateQueues);
         partitioning = membership.getMap().partitioning();
         membership.addMapListener(map -> replaceSplitQueues(map.partitioning()));
         Metrics metrics = environment.getMetrics();

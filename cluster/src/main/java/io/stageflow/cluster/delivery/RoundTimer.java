@@ -5,6 +5,7 @@ import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.control.batch.LingerPolicy;
+import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.scheduler.EventLoop;
 import java.util.concurrent.TimeUnit;
 
@@ -24,6 +25,7 @@ final class RoundTimer {
 
     private final NodeEnvironment environment;
     private final EventLoop eventLoop;
+    private final PeerHealth health;
     private final LingerPolicy linger;
     private final Runnable flush;
     private final Runnable flushLate;
@@ -32,9 +34,11 @@ final class RoundTimer {
     private boolean isScheduled;
 
     /** A skipped round runs {@code flushLate} instead of {@code flush}. */
-    RoundTimer(NodeEnvironment environment, LingerPolicy linger, Runnable flush, Runnable flushLate) {
+    RoundTimer(
+            NodeEnvironment environment, PeerHealth health, LingerPolicy linger, Runnable flush, Runnable flushLate) {
         this.environment = environment;
         this.eventLoop = environment.getEventLoop();
+        this.health = health;
         this.linger = linger;
         this.flush = flush;
         this.flushLate = flushLate;
@@ -79,7 +83,12 @@ final class RoundTimer {
     private boolean maySkipRound() {
         return waitingCount < maxSkippedCount
                 && linger.getMaxDelayNanos() >= ControlSettings.MAX_ROUND.toNanos()
-                && environment.getLoadMonitor().getCycleNanos() > 0;
+                && isSaturated();
+    }
+
+    /** Cycles pause now and then in an overload, and one writer in a skipped round costs every leader an operation. */
+    private boolean isSaturated() {
+        return environment.getLoadMonitor().getCycleNanos() > 0 || health.isFullyUsed(environment.getNodeId());
     }
 
     private void startRound() {

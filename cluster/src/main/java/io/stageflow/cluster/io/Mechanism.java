@@ -21,6 +21,8 @@ public enum Mechanism {
     DELIVERY_BATCHING,
     /** Disabled: a saturated writer skips no delivery round, and its mail arrives 0.3 s sooner on average. */
     LONG_ROUNDS,
+    /** Disabled: an overloaded node syncs its Raft log at once, and commands end up to 50 ms sooner. */
+    RAFT_LINGER,
     /** Disabled: all three members execute every entry, also under load. See {@code journal/copied-writes.md}. */
     COPIED_WRITES,
     /**

@@ -152,6 +152,22 @@ class LoadedGroupTest {
                 .isEqualTo(lastOperationId);
     }
 
+    @Test
+    void overloadedNodesSyncAtMostTwentyTimesASecond() {
+        cluster.nodes
+                .listRunningNodes()
+                .forEach(node -> node.membership().getPeerHealth().setOverloadSignal(() -> true));
+        cluster.startLoad(Duration.ofMillis(5), 100);
+        cluster.simulation.advanceTime(Duration.ofSeconds(2));
+        double syncCount = cluster.sumMetric("raft_wal_syncs");
+
+        // A request may wait for the answer to the previous one, and then for a sync of its own.
+        assertThat(cluster.measureLatency(Duration.ofSeconds(5), 0.99)).isLessThan(Duration.ofMillis(110));
+
+        assertThat(cluster.sumMetric("raft_wal_syncs") - syncCount).isLessThanOrEqualTo(3 * (5 * 20 + 1));
+        cluster.verifyReplicas();
+    }
+
     private void assertReplicasHaveAllOperations() {
         assertThat(cluster.listStates(GROUP_ID))
                 .allSatisfy(state -> assertThat(LongStream.rangeClosed(1, lastOperationId))

@@ -22,7 +22,7 @@ final class FollowerBatching {
 
     // A commit is late after the minimum plus twice the mean.
     private static final long MIN_HEDGE_DELAY_NANOS = 5_000_000;
-    private static final long MAX_HEDGE_DELAY_NANOS = 100_000_000;
+    private static final long MAX_HEDGE_DELAY_NANOS = 200_000_000;
     private static final double LATENCY_SMOOTHING = 0.1;
 
     /** After a late commit, both followers get every entry at once for this long. */

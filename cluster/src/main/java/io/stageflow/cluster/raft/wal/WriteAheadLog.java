@@ -2,6 +2,7 @@ package io.stageflow.cluster.raft.wal;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.KeyValueStore;
+import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.io.RestartRequiredException;
@@ -35,6 +36,7 @@ public final class WriteAheadLog {
     /** The bound on retained segments if they are not full, or if they hold a backlog. */
     private static final int MAX_SEGMENT_COUNT = 256;
 
+    private static final Duration OVERLOAD_SYNC_INTERVAL = Duration.ofMillis(50);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration FLUSH_RETRY_DELAY = Duration.ofSeconds(10);
     private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
@@ -100,6 +102,7 @@ public final class WriteAheadLog {
     private volatile boolean hasSpaceForBacklog = true;
     private long segmentEndOffset;
     private int flushedSegmentId;
+    private long lastWriteNanos;
     private long scrubPosition;
     private long scrubCount;
     private long damagedSegmentCount;
@@ -110,6 +113,7 @@ public final class WriteAheadLog {
         this.health = health;
         this.environment = environment;
         this.owner = owner;
+        this.lastWriteNanos = environment.getEventLoop().getNanoTime();
         this.background = background;
         this.segments = new WalSegments(environment.getDisk());
         this.writer = environment.createBlockingExecutor("raft-wal", 1);
@@ -300,8 +304,29 @@ public final class WriteAheadLog {
     private void scheduleWrite() {
         if (!isWriteScheduled && inFlight == null && (pending.sizeBytes > 0 || needsNewSegment)) {
             isWriteScheduled = true;
-            environment.getEventLoop().execute(this::startWrite);
+            long lingerNanos = computeLingerNanos();
+            if (lingerNanos > 0) {
+                environment.getEventLoop().schedule(lingerNanos, this::startWrite);
+            } else {
+                environment.getEventLoop().execute(this::startWrite);
+            }
         }
+    }
+
+    /**
+     * A sync costs more CPU than the command that it stores, so a node that refuses requests spaces its syncs. A slow
+     * node's acknowledgments are late already. See {@code journal/follower-batching.md}.
+     */
+    private long computeLingerNanos() {
+        int nodeId = environment.getNodeId();
+        return health.isFullyUsed(nodeId)
+                        && !health.isSlow(nodeId)
+                        && pending.sizeBytes < maxPendingBytes / 8
+                        && environment.isEnabled(Mechanism.RAFT_LINGER)
+                ? lastWriteNanos
+                        + OVERLOAD_SYNC_INTERVAL.toNanos()
+                        - environment.getEventLoop().getNanoTime()
+                : 0;
     }
 
     private void startWrite() {
@@ -309,6 +334,7 @@ public final class WriteAheadLog {
             startSegment(WalSegments.getSegmentId(pending.position) + 1);
         }
         isWriteScheduled = false;
+        lastWriteNanos = environment.getEventLoop().getNanoTime();
         Batch batch = pending;
         inFlight = batch;
         long endPosition = batch.position + batch.sizeBytes;
