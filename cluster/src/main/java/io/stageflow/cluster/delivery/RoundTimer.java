@@ -88,7 +88,7 @@ final class RoundTimer {
 
     /** Cycles pause now and then in an overload, and one writer in a skipped round costs every leader an operation. */
     private boolean isSaturated() {
-        return environment.getLoadMonitor().getCycleNanos() > 0 || health.isFullyUsed(environment.getNodeId());
+        return environment.getLoadMonitor().getCycleNanos() > 0 || health.isLocalCpuOverloaded();
     }
 
     private void startRound() {

@@ -59,6 +59,7 @@ public final class PeerHealth {
     private StarvationDetector starvation = new StarvationDetector();
     private HealthReport localReport = HealthReport.UNKNOWN;
     private long lastLongStallNanos;
+    private boolean isLocalCpuOverloaded;
     private double minLoadedUtilization = MIN_CYCLE_UTILIZATION;
 
     /** The reports of the live partners. A node that has lost them all still compares itself with the last ones. */
@@ -224,6 +225,11 @@ public final class PeerHealth {
         return getReport(nodeId).cpuUtilization() >= minLoadedUtilization;
     }
 
+    /** Whether this node refuses requests while its CPU is loaded, so that saved CPU time becomes goodput. */
+    public boolean isLocalCpuOverloaded() {
+        return isLocalCpuOverloaded;
+    }
+
     /** Lets a simulation run the paths of loaded nodes without the load. */
     public void setMinLoadedUtilization(double minLoadedUtilization) {
         this.minLoadedUtilization = minLoadedUtilization;
@@ -262,6 +268,7 @@ public final class PeerHealth {
      * conditions but a stall are relative, so a uniform overload moves no work.
      */
     public HealthReport updateLocalReport(NodeLoad load) {
+        isLocalCpuOverloaded = isOverloaded.getAsBoolean() && load.cpuUtilization() >= minLoadedUtilization;
         long stallNanos = failureDetector.recordTick();
         List<HealthReport> liveReports = partnerReports.keySet().stream()
                 .filter(partnerId -> !isSuspected(partnerId))

@@ -154,6 +154,7 @@ class LoadedGroupTest {
 
     @Test
     void overloadedNodesSyncAtMostTwentyTimesASecond() {
+        cluster.treatNodesAsLoaded();
         cluster.nodes
                 .listRunningNodes()
                 .forEach(node -> node.membership().getPeerHealth().setOverloadSignal(() -> true));

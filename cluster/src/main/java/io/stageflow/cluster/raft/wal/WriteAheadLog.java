@@ -318,9 +318,8 @@ public final class WriteAheadLog {
      * node's acknowledgments are late already. See {@code journal/follower-batching.md}.
      */
     private long computeLingerNanos() {
-        int nodeId = environment.getNodeId();
-        return health.isFullyUsed(nodeId)
-                        && !health.isSlow(nodeId)
+        return health.isLocalCpuOverloaded()
+                        && !health.isSlow(environment.getNodeId())
                         && pending.sizeBytes < maxPendingBytes / 8
                         && environment.isEnabled(Mechanism.RAFT_LINGER)
                 ? lastWriteNanos
