@@ -41,20 +41,25 @@ final class RefusalTable {
         return isMatch(entry, hash, epochSecond) ? getAgeSeconds(entry, epochSecond) : 0;
     }
 
-    /** Records a refusal. A first one is passed on, after this node's own, so it spreads beyond the partners. */
+    /**
+     * Records a refusal. A first one is passed on, after this node's own, so it spreads beyond the partners, unless it
+     * has replaced a recent entry.
+     */
     void recordRefusal(long key, boolean isSuspected, boolean isLocal, long epochSecond) {
         long hash = HashCommon.murmurHash3(key);
         int index = findIndex(hash, epochSecond);
         if (isMatch(entries[index], hash, epochSecond)) {
             return;
         }
+        boolean hasCapacity = entries[index] == 0
+                || getAgeSeconds(entries[index], epochSecond) >= SenderRegistry.MIN_RETENTION_SECONDS;
         entries[index] = getFingerprint(hash)
                 | (isSuspected ? SUSPECTED_BIT : 0)
                 | ((int) (epochSecond / SECONDS_PER_UNIT) & TIME_MASK);
         LongArrayFIFOQueue keys = isSuspected ? unsharedSuspectedKeys : unsharedKeys;
         if (isLocal) {
             keys.enqueueFirst(key);
-        } else {
+        } else if (hasCapacity) {
             keys.enqueue(key);
         }
         if (keys.size() > (isSuspected ? MAX_UNSHARED_KEY_COUNT / 8 : MAX_UNSHARED_KEY_COUNT)) {

@@ -77,11 +77,23 @@ final class ReputationTable {
                 ? 2 * getVerdictCount(remote) >= getVerdictCount(local)
                 : getVerdictCount(remote) > 2 * getVerdictCount(local);
         if (isAdopted) {
+            SenderClass remoteClass = classifyHistory(decayHistory(remote, epochSecond));
+            boolean isTentative = getVerdictCount(local) == 0
+                    && (remoteClass == SenderClass.PROBATIONARY || remoteClass == SenderClass.SUSPECTED);
             storeHistory(
                     shared.getKey(),
                     remote,
-                    classifyHistory(decayHistory(remote, epochSecond)) != classifyHistory(local));
+                    remoteClass != classifyHistory(local) && (!isTentative || hasCapacity(remoteClass, epochSecond)));
         }
+    }
+
+    /** Whether a new key of {@code senderClass} evicts no recent history. */
+    private boolean hasCapacity(SenderClass senderClass, long epochSecond) {
+        Long2LongLinkedOpenHashMap histories =
+                senderClass.compareTo(SenderClass.UNKNOWN) > 0 ? goodHistories : otherHistories;
+        return histories.size() < capacityPerList
+                || epochSecond - getEpochSecond(histories.get(histories.firstLongKey()))
+                        >= SenderRegistry.MIN_RETENTION_SECONDS;
     }
 
     /** Removes and returns at most {@code maxCount} of the histories that partners have not seen. */

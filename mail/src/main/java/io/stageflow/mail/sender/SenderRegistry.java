@@ -44,6 +44,12 @@ public final class SenderRegistry {
         }
     }
 
+    /**
+     * A table that evicts younger entries passes on no single refusal or verdict of a partner. More of them would only
+     * make all nodes forget senders before those return. See {@code journal/sender-gossip.md}.
+     */
+    static final int MIN_RETENTION_SECONDS = 600;
+
     private static final int MAX_COUNTED_SENDER_COUNT = 12_000;
     private static final int MAX_SHARED_ADDRESS_COUNT = 1000;
     private static final int MAX_SHARED_NETWORK_COUNT = 800;
