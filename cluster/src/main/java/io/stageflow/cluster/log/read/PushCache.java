@@ -52,7 +52,8 @@ final class PushCache {
         long nowNanos = clock.getNanoTime();
         entries.put(reference, new Entry(pushed, nowNanos, useCount));
         countEntry(pushed, 1);
-        while (sizeBytes > maxBytes.getAsLong()) {
+        // The limit can have fallen below the size of the other entries.
+        while (sizeBytes > maxBytes.getAsLong() && entries.containsKey(reference)) {
             Entry oldest = entries.firstEntry().getValue();
             removeEntry(nowNanos - oldest.addedNanos < retentionNanos ? reference : oldest.pushed.getBodyReference());
         }
