@@ -39,3 +39,6 @@ The attempt is recorded before the stages run. If the record is still there at t
 
 **Tests.** `RescannerTest`, `RetentionSweeperTest.keepsAFallbackInJunkButNotInAnotherFolder`, `DaemonTest`, and `RspamdPolicyTest` with three processes. They were written with the change;
 the failures before it were shown by outside scripts. A restored backup has no header prefix, so its fallbacks are ordinary mail.
+
+**With a fault.** On three real nodes, 600 messages with two recipients each took the fallback, and all were listed. One node was killed during their rescans.
+The four that it was scanning stayed listed until `failed rescan all`. All 1,200 copies then were in INBOX once, after 609 scans.
