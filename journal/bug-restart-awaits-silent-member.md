@@ -1,6 +1,6 @@
-# A restart while a partner is down makes mailboxes unavailable (KB19, partly fixed)
+# A restart while a partner is down makes mailboxes unavailable (KB19, fixed)
 
-[Demotion](voter-demotion.md) has since replaced the final reports below, and covers crashes. The message log's part stays open.
+[Demotion](voter-demotion.md) has since replaced the final reports below, and covers crashes. [Exclusions](log-exclusions.md) have fixed the message log's part, and WH1.
 
 **Found by** the fault check on real processes. Member A is down, B restarts and C keeps running. Their partitions waited for A.
 
@@ -50,7 +50,7 @@ silent, to join no majority without C. That trades this outage for another: if a
 
 **A partner that cannot write** sends heartbeats, so it is not suspected, and B waits for it as before.
 
-## No new mail after the restart (WH1, open)
+## No new mail after the restart (WH1)
 
 It is no regression. On real processes, 09183ccf and 617a72ce behaved alike after a SIGTERM and a start, in one run of each case:
 

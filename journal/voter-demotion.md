@@ -84,7 +84,7 @@ resumed. They served 2.2 s after `declare-lost`, and 24 mailboxes had the same U
 
 ## What remains
 
-B's message log still awaits A (WH1). With a zone down, B accepts no mail, and a cluster of three accepts none at all. The copyset repairs nothing, and A is not replaced there.
+B's message log still awaited A, until it got [exclusions](log-exclusions.md).
 
 One seed of an earlier form of the fault violated I5. Both holders had confirmed a release; after a wipe, a rollback and three replaced targets of one slot move,
 the record was live again. The [independent check](demotion-check.md) found the cause, which is older than demotion.
