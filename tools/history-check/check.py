@@ -13,6 +13,7 @@ from pathlib import Path
 from history import Command, Transaction, read_events
 from losses import LossChecker
 from mailbox_model import check_sequences
+from mod_sequences import check_mod_sequences
 from safety import Finding, History
 
 MAX_TAKEOVER_SECONDS = 3.0
@@ -116,6 +117,7 @@ def check_history(
     losses = LossChecker(history, loss_report)
     findings = [*history.check_safety(losses.listed_deliveries, bool(loss_report)), *losses.check_losses()]
     findings += check_sequences(history.sequences, replay_time)
+    findings += check_mod_sequences(history.flag_listings)
     if intervals:
         findings += check_replies(history, intervals)
     times = [transaction.start or transaction.end for transaction in history.transactions.values()]
@@ -140,6 +142,8 @@ def print_counts(history: History) -> None:
     commands = [event for events in history.sequences.values() for event in events if isinstance(event, Command)]
     print("Single-writer commands:", dict(Counter(command.kind for command in commands)))
     print("Of those, without OK:", dict(Counter(command.kind for command in commands if command.reply != "OK")))
+    cache_count = sum(listing.is_cache for listing in history.flag_listings)
+    print(f"Flag listings: {len(history.flag_listings) - cache_count} from servers, {cache_count} from caches")
     errors = [failure.text for failure in history.failures if failure.source != "audit"]
     errors += [transaction.refusals[0] for transaction in transactions if transaction.refusals]
     for text, count in Counter(re.sub(r"(?<=[a-z=])\d+", "N", error) for error in errors).most_common(20):

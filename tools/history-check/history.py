@@ -130,7 +130,25 @@ class Snapshot:
         self.messages = [Message(*fields) for fields in self.messages]
 
 
-Event = Transaction | Operation | Failure | Command | Snapshot
+@dataclass
+class FlagListing:
+    """A whole folder as the server lists it, or with `is_cache` as a client knows it after a synchronization.
+
+    `messages` holds each UID with its flags and its MODSEQ, which is 0 in a cache.
+    """
+
+    mailbox: str
+    folder: str
+    node: int
+    is_cache: bool
+    start: float
+    end: float
+    uid_validity: int
+    highest_mod_sequence: int
+    messages: list[tuple[int, str, int]]
+
+
+Event = Transaction | Operation | Failure | Command | Snapshot | FlagListing
 EVENT_TYPES: dict[str, type[Event]] = {event_type.__name__: event_type for event_type in get_args(Event)}
 
 

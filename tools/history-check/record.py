@@ -9,6 +9,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from random import Random
 
+from caching_client import CachedMailbox
 from clients import ImapClient, Recorder, SmtpClient
 from history import FOLDERS, MAX_UID, Failure, Transaction, format_event
 from messages import GTUBE, TOPICS, compute_digest, create_message, create_search_keys
@@ -169,6 +170,8 @@ class Workload(SessionFactory):
             clients.append(self.run_user(mailbox, folder))
         writer_indexes = range(self.process_index, self.options.single_writers, self.options.processes)
         writers = [SingleWriter(self.options, index, self.record_event) for index in writer_indexes]
+        for index in range(self.process_index, self.options.cached_mailboxes, self.options.processes):
+            clients.append(CachedMailbox(self.options, index, self.record_event).run_clients())
         await asyncio.gather(*clients, *(writer.run_sequences() for writer in writers))
         await asyncio.gather(*(writer.audit_mailboxes() for writer in writers))
         await asyncio.gather(*(self.audit_folder(mailbox, folder) for mailbox, folder in folders))
@@ -192,6 +195,7 @@ def main() -> None:
     parser.add_argument("--first-mailbox", type=int, default=0, help="the first user number; mailboxes must be empty")
     parser.add_argument("--skip-unreadable", action="store_true", help="read back past bodies that have no copy")
     parser.add_argument("--single-writers", type=int, default=0, help="clients that need the Maildir of maildir.py")
+    parser.add_argument("--cached-mailboxes", type=int, default=0, help="mailboxes whose clients use QRESYNC")
     parser.add_argument("--credentials", type=Path, help="the directory with admin.token and ca.pem, for HTTPS")
     options = parser.parse_args()
     options.output.mkdir(parents=True)

@@ -6,7 +6,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from history import FOLDERS, MAX_UID, Command, Event, Failure, Operation, Snapshot, Transaction
+from history import FOLDERS, MAX_UID, Command, Event, Failure, FlagListing, Operation, Snapshot, Transaction
 
 Finding = tuple[str, str]
 READ_KINDS = ("list", "final", "fetch", "search", "insert")
@@ -151,6 +151,7 @@ class History:
         self.transactions = {event.key: event for event in events if isinstance(event, Transaction)}
         self.failures = [event for event in events if isinstance(event, Failure)]
         self.operations = [event for event in events if isinstance(event, Operation)]
+        self.flag_listings = [event for event in events if isinstance(event, FlagListing)]
         self.sequences: dict[str, list[Command | Snapshot]] = defaultdict(list)
         for event in events:
             if isinstance(event, Command | Snapshot):

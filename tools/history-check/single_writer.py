@@ -96,7 +96,8 @@ class SingleWriter(SessionFactory):
     def __init__(self, options: argparse.Namespace, writer_index: int, record_event: Recorder) -> None:
         super().__init__(options, record_event)
         self.random = Random(f"{options.first_mailbox}.{writer_index}")
-        self.mailbox_indexes = itertools.count(options.mailboxes + writer_index, options.single_writers)
+        first_index = options.mailboxes + options.cached_mailboxes + writer_index
+        self.mailbox_indexes = itertools.count(first_index, options.single_writers)
         self.mailboxes: list[str] = []
         self.deadline = time.time() + options.seconds
 
