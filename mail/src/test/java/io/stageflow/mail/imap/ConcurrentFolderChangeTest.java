@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another session renames, deletes or fills a folder between two requests of one command. */
@@ -118,6 +119,13 @@ class ConcurrentFolderChangeTest {
         fixture.requests.interceptQuery(StateQuery::hasOpening, InterceptingClient::answerUnsupported);
         fixture.requests.interceptQuery(query -> query.getFolderId() > 2, runBefore(this::rotateFolder));
         assertThat(client.tryCommand(command)).contains("tag NO [NONEXISTENT]").doesNotContain("1024");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STATUS Old (MESSAGES), (MESSAGES 0)", "SELECT Old, * 0 EXISTS"})
+    void reportsTheFolderThatHasTheNameAtItsOnlyRequest(String command, String expectedText) throws IOException {
+        fixture.requests.interceptQuery(StateQuery::hasOpening, runBefore(this::rotateFolder));
+        assertThat(client.runCommand(command)).contains(expectedText).doesNotContain("1024 EXISTS");
     }
 
     @ParameterizedTest

@@ -20,9 +20,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a command that fails leaves behind at stage version 3, where the session sends each batch of a COPY. */
+/**
+ * What a command that fails leaves behind, by default at stage version 3, where the session sends a COPY in batches.
+ */
 class FailedCommandTest {
     private static final Interceptor LOSE_REPLY =
             sendRequest -> sendRequest.get().thenCompose(_ -> ImapFixture.createUnavailableReply());
@@ -199,16 +202,19 @@ class FailedCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 1024})
-    void copyThatMayHaveSucceededGetsNoRefusal(int messageCount) throws IOException {
+    @CsvSource({"3, 1", "3, 1024", "4, 1", "4, 256"})
+    void copyThatMayHaveSucceededGetsNoRefusal(int stageVersion, int messageCount) throws IOException {
+        fixture.runtime.getKeyedClient().setStageVersion(stageVersion);
         fixture.requests.interceptBatch((messageCount - 1) / 256, LOSE_REPLY);
         client.sendLine("tag COPY 1:" + messageCount + " Junk\nnext LOGOUT");
         assertThat(client.readUntil("* BYE")).doesNotContain("tag ");
         assertJunkCount(messageCount);
     }
 
-    @Test
-    void copyOfAnExpungedMessageLeavesNoCopies() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void copyOfAnExpungedMessageLeavesNoCopies(int stageVersion) throws IOException {
+        fixture.runtime.getKeyedClient().setStageVersion(stageVersion);
         otherClient.runCommand("CREATE Other");
         otherClient.runCommand("MOVE 1024 Other");
         assertThat(client.tryCommand("COPY 1:* Junk")).contains("tag NO [EXPUNGEISSUED]");
@@ -284,16 +290,20 @@ class FailedCommandTest {
         assertThat(client.readUntil("* BYE")).doesNotContain("tag ");
     }
 
-    @Test
-    void fetchMarksOnlyTheMessagesThatItSent() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void fetchMarksOnlyTheMessagesThatItSent(int stageVersion) throws IOException {
+        fixture.runtime.getKeyedClient().setStageVersion(stageVersion);
         fixture.runtime.setReadFailure(1, new BodyReclaimedException("no copy exists"));
         fixture.runtime.setReadFailure(3, new UnavailableException("no copy answers"));
         assertThat(client.tryCommand("FETCH 1:5 BODY[]")).contains("* 1 FETCH (FLAGS (\\Seen", "tag NO [UNAVAILABLE]");
         assertThat(otherClient.runCommand("SEARCH SEEN")).endsWith("* SEARCH 1 3\n");
     }
 
-    @Test
-    void fetchCorrectsAFlagThatItCouldNotStore() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void fetchCorrectsAFlagThatItCouldNotStore(int stageVersion) throws IOException {
+        fixture.runtime.getKeyedClient().setStageVersion(stageVersion);
         fixture.requests.interceptBatch(0, _ -> ImapFixture.createUnavailableReply());
         assertThat(client.tryCommand("FETCH 1 BODY[]"))
                 .contains("* 1 FETCH (UID 1 FLAGS (\\Recent))\ntag NO [UNAVAILABLE]");

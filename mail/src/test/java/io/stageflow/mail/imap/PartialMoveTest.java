@@ -13,12 +13,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A COPY, a MOVE or a RENAME of INBOX applies to all of its messages or none. */
@@ -50,14 +53,41 @@ class PartialMoveTest {
     @CsvSource({"0, false", "0, true", "1, false", "1, true", "4, true"})
     void replyTellsTheResultAfterAFailedRequest(int requestIndex, boolean isApplied) throws IOException {
         client.runCommand("CREATE Archive");
-        interceptTransfer(
-                requestIndex,
-                sendRequest -> (isApplied ? sendRequest.get() : CompletableFuture.completedFuture(new byte[0]))
-                        .thenCompose(_ -> ImapFixture.createUnavailableReply()));
+        interceptTransfer(requestIndex, createFailure(isApplied));
         boolean isRecorded = requestIndex > 0 || isApplied;
 
         assertThat(client.tryCommand(COPY)).contains(isRecorded ? "tag OK" : "tag NO [UNAVAILABLE]");
         assertMessageCount("Archive", isRecorded ? MESSAGE_COUNT : 0);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFailedMoves")
+    void movesAllMessagesOrNone(String command, int stageVersion, int requestIndex, boolean isApplied)
+            throws IOException {
+        fixture.runtime.getKeyedClient().setStageVersion(stageVersion);
+        createTarget(command);
+        interceptTransfer(requestIndex, createFailure(isApplied));
+        int movedCount = client.tryCommand(command).contains("tag OK") ? MESSAGE_COUNT : 0;
+
+        assertMessageCount("INBOX", MESSAGE_COUNT - movedCount);
+        if (movedCount > 0) {
+            assertMessageCount("Archive", movedCount);
+        }
+    }
+
+    static Stream<Arguments> listFailedMoves() {
+        return Stream.of(MOVE, RENAME)
+                .flatMap(command -> Stream.of(
+                        Arguments.of(command, 3, 1, false),
+                        Arguments.of(command, 4, 0, false),
+                        Arguments.of(command, 4, 0, true),
+                        Arguments.of(command, 4, 2, false),
+                        Arguments.of(command, 4, 4, true)));
+    }
+
+    private static Interceptor createFailure(boolean isApplied) {
+        return sendRequest -> (isApplied ? sendRequest.get() : CompletableFuture.completedFuture(new byte[0]))
+                .thenCompose(_ -> ImapFixture.createUnavailableReply());
     }
 
     @ParameterizedTest
