@@ -51,7 +51,7 @@ record FetchModifiers(SelectedFolder folder, long changedSince, boolean reportsV
 
     private ModifiedUids readModifiedUids() throws IOException {
         try {
-            ModifiedUids modified = ModifiedUids.readUids(folder.client, folder.folderId, changedSince);
+            ModifiedUids modified = folder.readModifiedUids(changedSince);
             var _ = folder.recordReply(modified.firstReply());
             return modified;
         } catch (MailboxException rejection) {

@@ -109,6 +109,7 @@ final class FlagFetch {
         query.getFlagListingBuilder()
                 .addAllUids(uids.toDeltas())
                 .setChangeNumber(folder.state.getChangeNumber())
+                .setReplayCount(folder.replayCount)
                 .setIncludesModSequences(items.contains(Item.MODSEQ));
         MailboxReply reply = folder.recordReply(folder.client.runQuery(query));
         long endUid = reply.getFlagListing().getEndUid();

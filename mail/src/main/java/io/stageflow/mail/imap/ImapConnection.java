@@ -196,6 +196,11 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         memory.reserveCommandMemory(sizeBytes);
     }
 
+    /** Waits until the command may hold a set of UIDs with {@code rangeCount} ranges, for the rest of its time. */
+    void retainUidSetMemory(long rangeCount) {
+        memory.retainUidSetMemory(rangeCount);
+    }
+
     void awaitMailbox(CompletableFuture<?> reply) {
         memory.awaitMailbox(reply);
     }

@@ -1,6 +1,7 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.proto.FlagSet;
@@ -77,6 +78,9 @@ record MessageCommands(
         for (var batches = FolderUids.splitBatches(uids).iterator(); batches.hasNext(); ) {
             MailboxReply reply = folder.changeFlags(command.clearUids().addAllUids(batches.next()));
             SequenceSet modifiedUids = SequenceSet.fromDeltas(reply.getModifiedUidsList());
+            if (modifiedNumbers.isEmpty() && !modifiedUids.isEmpty()) {
+                connection.retainUidSetMemory(SequenceSets.countSequences(uids) / 2 + uids.getRangeCount());
+            }
             if (!operation.endsWith(".SILENT")) {
                 folder.writeFlags(reply, usesUids);
             } else if (folder.modSequences.reportsModSequences()) {

@@ -8,7 +8,6 @@ import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.mailbox.client.FolderSearch;
-import io.stageflow.mail.mailbox.client.ModifiedUids;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.MailSearch;
@@ -270,9 +269,7 @@ final class SearchCommand {
         return new Key(
                 Cost.SUMMARIES,
                 (_, uids) -> SequenceSets.computeIntersection(
-                        uids,
-                        ModifiedUids.readUids(folder.client, folder.folderId, changedSince)
-                                .uids()));
+                        uids, folder.readModifiedUids(changedSince).uids()));
     }
 
     private SentDate readDays(String name) throws IOException {

@@ -3,7 +3,6 @@ package io.stageflow.mail.imap;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.client.MailboxClient;
-import io.stageflow.mail.mailbox.client.ModifiedUids;
 import io.stageflow.mail.mailbox.client.OpenedFolder;
 import io.stageflow.mail.proto.FolderOpening;
 import java.io.IOException;
@@ -85,9 +84,7 @@ final class SelectCommand {
         // A greater value comes from another server that had this UIDVALIDITY.
         long changedSince = cachedFolder.modSequence() > highestModSequence ? 0 : cachedFolder.modSequence();
         SequenceSet uids = SequenceSets.computeIntersection(
-                ModifiedUids.readUids(folder.client, folder.folderId, changedSince)
-                        .uids(),
-                folder.parseAssignedUids(cachedFolder.knownUidsText()));
+                folder.readModifiedUids(changedSince).uids(), folder.parseAssignedUids(cachedFolder.knownUidsText()));
         folder.writeEarlierExpunges(uids);
         try {
             new FlagFetch(connection, folder, List.of("UID", "FLAGS", "MODSEQ"))

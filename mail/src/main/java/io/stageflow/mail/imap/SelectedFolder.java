@@ -9,6 +9,7 @@ import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.mailbox.client.MailboxClient;
+import io.stageflow.mail.mailbox.client.ModifiedUids;
 import io.stageflow.mail.mailbox.client.OpenedFolder;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
@@ -42,6 +43,8 @@ final class SelectedFolder {
     final ModSequenceReporter modSequences;
     UidView view = new UidView(new SequenceSet(), 0);
     FolderState state = FolderState.getDefaultInstance();
+    /** The partition's count at the last synchronization. That in {@link #state} follows with the next message. */
+    long replayCount;
     /** Messages of the view that no longer exist, because the protocol has not yet allowed an EXPUNGE response. */
     SequenceSet unreportedExpunges = new SequenceSet();
 
@@ -80,6 +83,7 @@ final class SelectedFolder {
         recentUids.addAll(SequenceSets.computeDifference(opened.claimedUids(), expungedUids));
         addMessages(snapshot.getState(), expungedUids);
         state = snapshot.getState();
+        replayCount = snapshot.getReplayCount();
         if (snapshot.getFirstUnseenUid() != 0) {
             connection.writeLine(
                     "* OK [UNSEEN " + view.findNumber(snapshot.getFirstUnseenUid()) + "] First unseen message");
@@ -94,12 +98,16 @@ final class SelectedFolder {
         return storedUid - state.getUidBase();
     }
 
-    /** Returns the UIDs in the set {@code text} that the folder has assigned. A wildcard is the last of those. */
+    /**
+     * Returns the UIDs in the set {@code text} that the folder has assigned, or will skip because a replay may have
+     * lost them. A wildcard is the last of those.
+     */
     SequenceSet parseAssignedUids(String text) {
-        String lastUidText = Long.toString(Math.max(1, getClientUid(state.getLastUid())));
+        long lastUid = state.getLastUid() + (replayCount - state.getReplayCount()) * FolderUids.REPLAY_UID_GAP;
+        String lastUidText = Long.toString(Math.max(1, getClientUid(lastUid)));
         SequenceSet uids = view.parseUidRanges(
                 text.replaceAll("(?<![^,:])\\*(?![^,:])", lastUidText), /* isUidSet= */ true, /* isStrict= */ false);
-        uids.removeRange(state.getLastUid() + 1, Long.MAX_VALUE);
+        uids.removeRange(lastUid + 1, Long.MAX_VALUE);
         return uids;
     }
 
@@ -107,6 +115,11 @@ final class SelectedFolder {
     void writeEarlierExpunges(SequenceSet uids) throws IOException {
         modSequences.writeVanished(
                 SequenceSets.computeDifference(uids, view.selectUids(uids)), state.getUidBase(), /* isEarlier= */ true);
+    }
+
+    /** The command holds memory for the result until it ends. */
+    ModifiedUids readModifiedUids(long changedSince) {
+        return ModifiedUids.readUids(client, folderId, changedSince, connection::retainUidSetMemory);
     }
 
     StateQuery.Builder createQuery() {
@@ -202,14 +215,16 @@ final class SelectedFolder {
 
     /** Whether {@link #synchronize} would have learned nothing at the time of {@code reply}. */
     boolean isCurrent(MailboxReply reply) {
-        return reply.getState().getChangeNumber() == state.getChangeNumber()
+        return reply.getReplayCount() == replayCount
+                && reply.getState().getChangeNumber() == state.getChangeNumber()
                 && reply.getState().getLastUid() == state.getLastUid();
     }
 
     /** A skipped or expunged UID advances the change number, so every new UID of such a reply has a message. */
     private boolean hasOnlyNewMessages(MailboxReply reply) {
         FolderState newState = reply.getState();
-        return newState.getChangeNumber() == state.getChangeNumber()
+        return reply.getReplayCount() == replayCount
+                && newState.getChangeNumber() == state.getChangeNumber()
                 && newState.getReplayCount() == state.getReplayCount()
                 && newState.getLastUid() > state.getLastUid()
                 && MailboxClient.isReportable(newState);
@@ -250,12 +265,24 @@ final class SelectedFolder {
 
     /** Returns the messages of the view that no longer exist now. */
     SequenceSet readUnreportedExpunges() {
-        MailboxReply reply = client.runQuery(createQuery().setChangesAfter(state.getChangeNumber()));
-        addUnreportedExpunges(FolderUids.collectExpungedUids(reply));
+        MailboxReply reply = readChanges();
+        addUnreportedExpunges(reply, FolderUids.collectExpungedUids(reply));
         return unreportedExpunges;
     }
 
-    private void addUnreportedExpunges(SequenceSet expungedUids) {
+    /** A replay can take change numbers back, so only a snapshot shows its effect. */
+    private MailboxReply readChanges() {
+        MailboxReply reply = client.runQuery(createQuery().setChangesAfter(state.getChangeNumber()));
+        return reply.getReplayCount() == replayCount || reply.getIsSnapshot()
+                ? reply
+                : client.runQuery(createQuery().setSnapshot(true));
+    }
+
+    private void addUnreportedExpunges(MailboxReply reply, SequenceSet expungedUids) {
+        if (reply.getReplayCount() != replayCount) {
+            unreportedExpunges.addAll(
+                    view.selectUids(SequenceSets.createRange(reply.getState().getLastUid() + 1, Long.MAX_VALUE)));
+        }
         if (!expungedUids.isEmpty()) {
             unreportedExpunges.addAll(SequenceSets.computeIntersection(expungedUids, view.copyUids()));
         }
@@ -269,9 +296,10 @@ final class SelectedFolder {
         try {
             reportChanges(
                     stateWithNewMessages == null
-                            ? client.runQuery(createQuery().setChangesAfter(state.getChangeNumber()))
+                            ? readChanges()
                             : MailboxReply.newBuilder()
                                     .setState(stateWithNewMessages)
+                                    .setReplayCount(replayCount)
                                     .build(),
                     mayExpunge);
         } catch (MailboxException rejection) {
@@ -289,9 +317,9 @@ final class SelectedFolder {
     private void reportChanges(MailboxReply reply, boolean mayExpunge) throws IOException {
         announceKeywords(reply.getState());
         SequenceSet expungedUids = FolderUids.collectExpungedUids(reply);
-        if (reply.getState().getChangeNumber() > state.getChangeNumber()) {
+        if (reply.getReplayCount() != replayCount || reply.getState().getChangeNumber() > state.getChangeNumber()) {
             reportFlagChanges(reply);
-            addUnreportedExpunges(expungedUids);
+            addUnreportedExpunges(reply, expungedUids);
         }
 
         if (mayExpunge && !unreportedExpunges.isEmpty()) {
@@ -309,7 +337,9 @@ final class SelectedFolder {
             addMessages(reply.getState(), expungedUids);
         }
         state = reply.getState();
-        ownChangeNumbers.removeRange(1, state.getChangeNumber() + 1);
+        ownChangeNumbers.removeRange(
+                1, reply.getReplayCount() == replayCount ? state.getChangeNumber() + 1 : Long.MAX_VALUE);
+        replayCount = reply.getReplayCount();
         contestedUids = new SequenceSet();
         recordSynchronization();
     }
@@ -374,7 +404,7 @@ final class SelectedFolder {
                 }
             }
             reportFlags(SequenceSets.computeIntersection(flaggedUids, view.copyUids()), _ -> true);
-        } else if (reply.getState().getReplayCount() != state.getReplayCount()) {
+        } else if (reply.getReplayCount() != replayCount) {
             // Changes that the client knows may have been lost.
             reportFlags(view.copyUids(), _ -> true);
         } else if (ownChangeNumbers.findNextAbsent(state.getChangeNumber() + 1)

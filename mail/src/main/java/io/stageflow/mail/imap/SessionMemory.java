@@ -21,6 +21,9 @@ final class SessionMemory {
     /** The data of a command up to this size are within the memory that each connection has. */
     static final int UNRESERVED_BYTES = 32 * 1024;
 
+    /** A range in a set of UIDs and in the sets or the text that a command derives from it. */
+    private static final int UID_RANGE_BYTES = 96;
+
     private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
     /** How long one read or write may keep memory that other sessions wait for. */
@@ -37,6 +40,9 @@ final class SessionMemory {
     private FairShareLimiter<String>.@Nullable Lease commandLease;
     private FairShareLimiter<String>.@Nullable Lease contentLease;
     private long commandBytes;
+    /** The command's sets of UIDs, below which no later reservation of that command goes. */
+    private long retainedBytes;
+
     private long contentBytes;
     private Runnable dropBuffers = () -> {};
 
@@ -53,7 +59,16 @@ final class SessionMemory {
         this.owner = owner;
     }
 
-    void reserveCommandMemory(long sizeBytes) {
+    void retainUidSetMemory(long rangeCount) {
+        long sizeBytes = rangeCount * UID_RANGE_BYTES - UNRESERVED_BYTES;
+        if (sizeBytes > retainedBytes) {
+            retainedBytes = sizeBytes;
+            reserveCommandMemory(commandLease == null ? 0 : commandBytes);
+        }
+    }
+
+    void reserveCommandMemory(long requestedBytes) {
+        long sizeBytes = Math.max(requestedBytes, retainedBytes);
         if (commandLease != null && sizeBytes <= commandBytes) {
             commandLease.shrinkTo(sizeBytes);
         } else if (sizeBytes > 0) {
@@ -78,6 +93,7 @@ final class SessionMemory {
     void releaseAll() {
         releaseCommandLease();
         releaseContentLease();
+        retainedBytes = 0;
         contentBytes = 0;
         dropBuffers = () -> {};
     }

@@ -1,12 +1,15 @@
 package io.stageflow.mail.imap;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.stageflow.control.admission.FairShareLimiter;
 import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.proto.MailboxCommand;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -160,7 +163,7 @@ class ModSequenceTest {
                 .contains("tag OK [HIGHESTMODSEQ 4]");
         assertThat(client.runCommand("SELECT INBOX (QRESYNC (" + state + "))"))
                 .contains(
-                        "* VANISHED (EARLIER) 1\n",
+                        "* VANISHED (EARLIER) 1,4:1048579\n",
                         "(UID 2 FLAGS () MODSEQ (16777220))",
                         "(UID 3 FLAGS () MODSEQ (16777220))");
     }
@@ -190,6 +193,44 @@ class ModSequenceTest {
         String response = client.runCommand("SELECT Junk (QRESYNC (1234 900000))");
         assertThat(Long.parseLong(findValue(response, "HIGHESTMODSEQ"))).isBetween(startMicros, 1L << 53);
         assertThat(response).endsWith("* VANISHED (EARLIER) 1:7\n");
+    }
+
+    @Test
+    void resynchronizationReportsTheUidsThatAnImportSkipsLast() throws IOException {
+        client.runCommand("ENABLE QRESYNC");
+        MailboxCommand.Builder command = MailboxCommand.newBuilder().setFolderId(Folders.JUNK.getFolderId());
+        command.getImportMessagesBuilder().setSourceUidValidity(1234).setLastSourceUid(7);
+        fixture.executeAtOffset(0, command);
+        String value = findValue(client.runCommand("SELECT Junk (QRESYNC (1234 5 1:9))"), "HIGHESTMODSEQ");
+        command.getImportMessagesBuilder().setLastSourceUid(9);
+        fixture.executeAtOffset(0, command);
+        assertThat(client.runCommand("SELECT Junk (QRESYNC (1234 " + value + " 8:9))"))
+                .endsWith("* VANISHED (EARLIER) 8:9\n");
+    }
+
+    /** Until its end, such a command can hold a range for every second message. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "FETCH 1 FLAGS (CHANGEDSINCE 2)",
+                "SEARCH 1 MODSEQ 3",
+                "SELECT INBOX (QRESYNC (%s 2 1))",
+                "STORE 1:* (UNCHANGEDSINCE 0) +FLAGS.SILENT (\\Seen)"
+            })
+    void setOfModifiedUidsNeedsCommandMemory(String command) throws IOException {
+        client.runCommand("ENABLE QRESYNC");
+        for (int index = 0; index < 10; index++) {
+            client.runCommand("COPY 1:* INBOX");
+        }
+        String uidValidity = findValue(client.runCommand("STATUS INBOX (UIDVALIDITY)"), "UIDVALIDITY");
+        FairShareLimiter<String> memory = fixture.resources.commandMemory;
+        try (var _ = memory.acquire(ImapResources.formatAccountOwner(ImapFixture.USER), Integer.MAX_VALUE)
+                .join()) {
+            client.sendLine("tag " + command.replace("%s", uidValidity));
+            await().atMost(Duration.ofSeconds(10)).until(() -> memory.getWaitingCount() == 1);
+        }
+        assertThat(client.readUntil("tag ")).contains("tag OK");
+        await().atMost(Duration.ofSeconds(10)).until(() -> memory.getUsedAmount() == 0);
     }
 
     /** The folder has more blocks of mod-sequences than a page, and more messages than a flag listing. */

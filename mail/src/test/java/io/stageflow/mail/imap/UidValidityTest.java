@@ -76,7 +76,7 @@ class UidValidityTest {
         long initialValidity = readUidValidity("INBOX");
         fixture.runtime.getKeyedClient().setReplayCount(1);
         assertThat(client.runCommand("STATUS INBOX (UIDVALIDITY UIDNEXT MESSAGES)"))
-                .isEqualTo(status);
+                .isEqualTo(status + "* 1 FETCH (UID 1 FLAGS (\\Recent))\n");
 
         fixture.deliverMessage("\nsecond content");
         fixture.deliverMessage("\nthird content");

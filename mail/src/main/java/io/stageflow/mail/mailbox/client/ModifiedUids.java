@@ -2,8 +2,10 @@ package io.stageflow.mail.mailbox.client;
 
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
+import java.util.function.LongConsumer;
 
 /**
  * The UIDs of a folder that have arrived, changed their flags or been expunged since a mod-sequence.
@@ -12,11 +14,20 @@ import io.stageflow.mail.proto.StateQuery;
  * @param firstReply has a state up to which {@code uids} is complete
  */
 public record ModifiedUids(SequenceSet uids, MailboxReply firstReply) {
-    /** Blocks and throws as the methods of {@code client} do. Its time follows the number of changes. */
-    public static ModifiedUids readUids(MailboxClient client, int folderId, long changedSince) {
+    /**
+     * Blocks and throws as the methods of {@code client} do. Its time follows the number of changes.
+     *
+     * @param reserveMemory gets an upper bound on the result's ranges, once the mailbox has answered
+     */
+    public static ModifiedUids readUids(
+            MailboxClient client, int folderId, long changedSince, LongConsumer reserveMemory) {
         StateQuery.Builder query = StateQuery.newBuilder().setFolderId(folderId);
         query.getModificationsBuilder().setChangedSince(changedSince);
         MailboxReply firstReply = client.runQuery(query);
+        FolderState state = firstReply.getState();
+        if (changedSince >= state.getMinModSequence()) {
+            reserveMemory.accept(Math.min(state.getHighestModSequence() - changedSince, state.getLastUid() / 2 + 1));
+        }
         SequenceSet uids = new SequenceSet();
         for (MailboxReply reply = firstReply; ; reply = client.runQuery(query)) {
             if (changedSince < reply.getState().getMinModSequence()) {

@@ -37,8 +37,9 @@ final class FlagLister {
         SequenceSet uids = SequenceSet.fromDeltas(request.getUidsList());
         // A loss can have removed the last UIDs, and moved the change number back to the requested one.
         uids.removeRange(reader.folder.getLastUid() + 1, Long.MAX_VALUE);
-        if (request.getChangeNumber() != reader.folder.getChangeNumber()) {
-            uids = reader.removeExpungedUids(uids);
+        boolean mayHaveLostUids = request.getReplayCount() != state.getReplayCount();
+        if (mayHaveLostUids || request.getChangeNumber() != reader.folder.getChangeNumber()) {
+            uids = reader.removeExpungedUids(uids, mayHaveLostUids);
         }
         FlagListing.Builder listing = FlagListing.newBuilder();
         ByteString.Output listedMasks = ByteString.newOutput();

@@ -103,7 +103,7 @@ final class FolderImporter {
             if (sourceUid > folder.getLastSourceUid()) {
                 recordSourceGap(batch, sourceUid);
                 advanceSourceUid(sourceUid);
-                writer.skipUids(sourceUid - 1);
+                skipSourceUids(sourceUid - 1);
             } else if (hasReappeared || skippedUids.contains(sourceUid)) {
                 skippedUids.removeRange(batch.getPreviousSourceUid() + 1, sourceUid + 1);
                 writer.skipReplayGap();
@@ -123,8 +123,15 @@ final class FolderImporter {
         if (batch.getLastSourceUid() > folder.getLastSourceUid()) {
             recordSourceGap(batch, batch.getLastSourceUid() + 1);
             advanceSourceUid(batch.getLastSourceUid());
-            writer.skipUids(batch.getLastSourceUid());
+            skipSourceUids(batch.getLastSourceUid());
         }
+    }
+
+    private void skipSourceUids(long lastUid) {
+        if (lastUid > folder.getLastUid()) {
+            writer.modSequences.markAllModified();
+        }
+        writer.skipUids(lastUid);
     }
 
     void detachMessages(List<StoredMessage> messages) {

@@ -95,14 +95,18 @@ class FolderReader {
         }
     }
 
-    /** Returns those of {@code uids} that still have messages. All of them must once have had one. */
-    final SequenceSet removeExpungedUids(SequenceSet uids) {
+    /**
+     * Returns those of {@code uids} that still have messages. All of them must once have had one, which with
+     * {@code mayHaveLostUids} can have been in a state that a replay has lost.
+     */
+    final SequenceSet removeExpungedUids(SequenceSet uids, boolean mayHaveLostUids) {
         if (uids.isEmpty()) {
             return uids;
         }
         SequenceSet expungedUids = new SequenceSet();
-        // A range with a former message begins at most one batch before it.
-        long startBlock = Math.max(0, uids.getRange(0).start() - FolderUids.BATCH_SIZE) / EXPUNGED_BLOCK_SIZE;
+        // A range with a former message begins at most one batch before it. A replay's gap can begin anywhere.
+        long startUid = mayHaveLostUids ? 0 : Math.max(0, uids.getRange(0).start() - FolderUids.BATCH_SIZE);
+        long startBlock = startUid / EXPUNGED_BLOCK_SIZE;
         long endBlock = uids.getRange(uids.getRangeCount() - 1).end() / EXPUNGED_BLOCK_SIZE + 1;
         MailboxLayout.EXPUNGED.scanEntries(reader, folderId, startBlock, endBlock, (_, value) -> {
             expungedUids.addAll(SequenceSet.fromDeltas(Codec.<FolderChange>decodeTrusted(FolderChange::parseFrom, value)

@@ -83,6 +83,13 @@ final class ModSequenceTable {
         }
     }
 
+    /** Follows UIDs that an import has skipped. A client may know them from the source, and they have no values. */
+    void markAllModified() {
+        if (isEnabled) {
+            raiseAllValues(folder.getHighestModSequence() + 1);
+        }
+    }
+
     private void raiseAllValues(long value) {
         if (value > folder.getHighestModSequence()) {
             folder.setHighestModSequence(value).setMinModSequence(value);
