@@ -1,51 +1,28 @@
 package io.stageflow.core.stage;
 
 import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.ForwardingBody;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A body that is not in memory, and the progress of the first pass over it. Later passes are not progress, so a stage
  * that rereads the body for ever still times out.
  */
-final class MonitoredBody implements Body {
-    private final Body body;
+final class MonitoredBody extends ForwardingBody {
     private final AtomicBoolean isOpened = new AtomicBoolean();
     private final AtomicBoolean hasRead = new AtomicBoolean();
     private volatile boolean isReading;
 
     MonitoredBody(Body body) {
-        this.body = body;
+        super(body);
     }
 
     /** Whether the stage has read since the last call, or waits for a read, which has a timeout of its own. */
     boolean pollProgress() {
         return hasRead.getAndSet(false) || isReading;
-    }
-
-    @Override
-    public long getSizeBytes() {
-        return body.getSizeBytes();
-    }
-
-    @Override
-    public byte @Nullable [] getBytesIfInMemory() {
-        return body.getBytesIfInMemory();
-    }
-
-    @Override
-    public CompletableFuture<byte[]> readRange(long offset, int length) {
-        return body.readRange(offset, length);
-    }
-
-    @Override
-    public @Nullable Consumer<byte[]> getSummaryConsumer() {
-        return body.getSummaryConsumer();
     }
 
     @Override

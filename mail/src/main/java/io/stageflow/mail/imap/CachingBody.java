@@ -3,23 +3,22 @@ package io.stageflow.mail.imap;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.ForwardingBody;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.mail.net.TimeSlice;
 import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the most recently used chunks of a body, so that the items of a FETCH share their reads. One thread owns it.
  */
-final class CachingBody implements Body {
+final class CachingBody extends ForwardingBody {
     static final int CHUNK_COUNT = 2;
 
-    private final Body body;
     private final LinkedHashMap<Integer, CompletableFuture<Body>> chunks = new LinkedHashMap<>(4, 1, true);
 
     CachingBody(Body body) {
-        this.body = body;
+        super(body);
     }
 
     /** Returns a reader whose bodies cache chunks, and end the time slice between them. */
@@ -35,21 +34,6 @@ final class CachingBody implements Body {
                 return reader.openPrefix(reference, prefixBytes, priority).thenApply(CachingBody::new);
             }
         };
-    }
-
-    @Override
-    public long getSizeBytes() {
-        return body.getSizeBytes();
-    }
-
-    @Override
-    public byte @Nullable [] getBytesIfInMemory() {
-        return body.getBytesIfInMemory();
-    }
-
-    @Override
-    public CompletableFuture<byte[]> readRange(long offset, int length) {
-        return body.readRange(offset, length);
     }
 
     @Override
