@@ -30,6 +30,7 @@ halved the wall time at 220,000 bytes (202-244 µs against 400-465).
 - A file system without `O_DIRECT`, or with blocks above 4 KiB, gets cached writes.
 
 The simulated disk has no padding. It tears writes and leaves zeros, and `DirectAppendFileTest` checks the real file.
+`bench kill-all` passed once on three saturated nodes whose segments were padded, with all 7,961 deliveries read back.
 
 ## Result
 
