@@ -87,6 +87,7 @@ final class RangeScheduler {
         final Urgency urgency;
         final List<Integer> processorIds = new ArrayList<>();
         RangeSummaries summaries = RangeSummaries.NONE;
+        int preparedProcessorId;
         long lastStartNanos;
         int outstandingCount;
 
@@ -435,10 +436,12 @@ final class RangeScheduler {
 
     /** Returns a request with the outputs and their summaries, or null if no attempt can start. */
     private ProcessRangeRequest.@Nullable Builder prepareAttempt(Assignment assignment, List<MemberView> holders) {
-        ProcessRangeRequest.Builder request =
-                holders.isEmpty() || selectProcessor(assignment, holders).isEmpty()
-                        ? null
-                        : readRange(assignment.range);
+        Optional<Integer> processorId = holders.isEmpty() ? Optional.empty() : selectProcessor(assignment, holders);
+        if (processorId.isEmpty()) {
+            return null;
+        }
+        assignment.preparedProcessorId = processorId.get();
+        ProcessRangeRequest.Builder request = readRange(assignment.range);
         if (request != null && assignment.urgency != Urgency.REPAIR) {
             assignment.summaries = RangeSummaries.attachSummaries(context.recordPush(), request);
         }
@@ -464,7 +467,8 @@ final class RangeScheduler {
     }
 
     private void sendAttempt(Assignment assignment, List<MemberView> holders, ProcessRangeRequest.Builder request) {
-        int processorId = selectProcessor(assignment, holders).orElseThrow();
+        // The summaries may favor another node. There may also be none left, because suspicion follows the clock.
+        int processorId = selectProcessor(assignment, holders).orElse(assignment.preparedProcessorId);
         request.setUrgency(assignment.urgency)
                 .setFillRatio(fillRatio)
                 .addAllHolderNodeIds(listNodeIds(holders))
