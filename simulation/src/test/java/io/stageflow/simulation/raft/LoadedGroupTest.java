@@ -169,6 +169,24 @@ class LoadedGroupTest {
         cluster.verifyReplicas();
     }
 
+    /** A follower supports one uncommitted membership entry, so it must learn of that commit before the next one. */
+    @ParameterizedTest(name = "nodeId={0}")
+    @ValueSource(ints = {0, 2})
+    void wipedMemberAppliesItsDemotionAndPromotion(int nodeId) {
+        cluster.treatNodesAsLoaded();
+        cluster.setDemotionDelay(Duration.ofMillis(500));
+        cluster.startLoad(Duration.ofMillis(40), 100);
+        for (int count = 0; count < 3; count++) {
+            cluster.nodes.getMachine(nodeId).wipeStorage();
+            cluster.simulation.advanceTime(Duration.ofMillis(700));
+            cluster.nodes.startNodes();
+            cluster.simulation.advanceTime(Duration.ofSeconds(1));
+            cluster.waitUntilHealthy();
+        }
+
+        cluster.verifyReplicas();
+    }
+
     private void assertReplicasHaveAllOperations() {
         assertThat(cluster.listStates(GROUP_ID))
                 .allSatisfy(state -> assertThat(LongStream.rangeClosed(1, lastOperationId))

@@ -102,12 +102,17 @@ final class WriteSetSender {
         }
     }
 
-    /** Returns the commit index that the follower gets: it excludes the entries whose writes are still to be sent. */
+    /**
+     * Returns the commit index that the follower gets: it excludes the entries whose writes are still to be sent. It
+     * includes every applied membership entry, because a follower supports only one that is uncommitted.
+     */
     long limitCommitIndex(int followerId, long commitIndex) {
-        return roles == null
-                        || roles.receiverId() != followerId
-                        || commitIndex - state.getIndex() > MAX_AWAITED_ENTRY_COUNT
-                ? commitIndex
-                : Math.min(commitIndex, Math.min(state.getIndex(), roles.queue().getFirstIndex() - 1));
+        if (roles == null
+                || roles.receiverId() != followerId
+                || commitIndex - state.getIndex() > MAX_AWAITED_ENTRY_COUNT) {
+            return commitIndex;
+        }
+        long sentIndex = Math.min(state.getIndex(), roles.queue().getFirstIndex() - 1);
+        return Math.min(commitIndex, Math.max(sentIndex, state.getApplied().getMembersIndex()));
     }
 }
