@@ -103,3 +103,21 @@ while admitted sessions accumulate. The next thing to try is a limit on sessions
 - An address has eight checks at a time, and those that sink in the queue hold their permits for 15 s. A webmail host then gets less than its users' share.
 - Spam counts as mail. Readers that need more than half of the CPU lose the excess to a spam storm.
 - A command that has started is not cancelled, and a wait for memory has no deadline.
+
+## Counting sessions when their load begins
+
+The probable cause of IL2 was a dead time: the rate of sessions was the recent rate of admissions times a headroom that still described earlier ones. Three remedies in the model of `ReaderAdmissionTest`,
+with 130 sessions/s offered and a share of 20. Each cell is the mean wait of a command and the admitted sessions per second, by the time that a login takes:
+
+| Variant | 0.7 s | 1.5 s | 3 s |
+|---|---|---|---|
+| As it was | 0.34 s; 17 | 2.8 s; 39 | 8.0 s; 6 |
+| The recent rate counts completed logins | 0.16 s; 15 | 5.9 s; 8 | 14 s; 24 |
+| The headroom is divided by one plus the commands' wait in seconds | 0; 20 | 8.2 s; 8 | 5.4 s; 155 |
+| A cap from the least cost of a session | 0; 19 | 0.33 s; 19 | 3.2 s; 10 |
+| **The first two together: chosen** | 0; 20 | 0; 19 | 1.0 s; 13 |
+| All three | 0; 20 | 0; 19 | 0.88 s; 13 |
+
+Either of the chosen changes alone is worse than none at 1.5 s. The cap was left out because it is one more cost ratio. A limit on sessions that are not logged in was not built: one kind of slow hash would fill it for all users.
+
+RESULTS
