@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ImapAcceptTest {
-    private static final int CONNECTION_COUNT = 80;
+    /** Fits the fixture's queue of sessions. The server would refuse and close any further connection. */
+    private static final int CONNECTION_COUNT = 48;
 
     @Test
     void acceptsSeveralConnectionsPerEventLoopIteration(@TempDir Path directory) throws IOException {
