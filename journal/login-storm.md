@@ -120,4 +120,16 @@ with 130 sessions/s offered and a share of 20. Each cell is the mean wait of a c
 
 Either of the chosen changes alone is worse than none at 1.5 s. The cap was left out because it is one more cost ratio. A limit on sessions that are not logged in was not built: one kind of slow hash would fill it for all users.
 
-RESULTS
+The cold peak of quarter cores again, with all other changes of the read path, in one run on three CPUs with data on tmpfs:
+
+| | Before | Now |
+|---|---|---|
+| Sessions/s; their median time | 28; 21 s | 21; 2.5 s |
+| Open sessions, median; p99 | 1.5; 7.9 s | 0.32; 0.88 s |
+| Mail accepted; the same before the peak | Not reached | 42%; 72% |
+
+The collapse is gone, but the 400 sessions/s that are offered still cost mail more than its half, and its delivery p99 was 33 s. The event loop had 52% of the CPU; the cost of the refused connections was not isolated.
+One run of each storm on half cores kept 99-100% of the mail. **It was slower than the earlier final run:** 5,842 of 6,000 SHA-512 clients had logged in after 40 s, against all after 31 s, and bcrypt clients
+made 56-84 logins per 10 s, against 82-120. The build, the host's load and the compilers' share (13-19%) all differed, and no control ran.
+
+The cost ratios stay. In a profile of `provider-day`, an operation took about 0.25 ms, so four still equal a message of the `inbound` mix.

@@ -25,7 +25,54 @@ after the query began, nothing was committed elsewhere before it. The order of t
 Commit 25dc85a8 has the other two as prototypes, and 97669584 removes them. The cache lacked the invalidation after a state transfer or replay. The relay opened a connection and logged in again for each session,
 and did not follow a change of leader.
 
-RESULTS
+## Compared
+
+The designs alternated every 8 s within one step of `provider-day`, four windows each. CPU is that of the event loops, the sessions' threads and the Raft log, mail included.
+A fifth variant, not committed, let a session's task end a [cycle's](cycles.md) sleep after 0.5 ms, without polling the sockets.
+
+| | Six nodes at 40 messages/s, on a busy host: µs per command | Median, ms | Three nodes at 260/s, overloaded, on a quiet host: µs | Median, ms |
+|---|---|---|---|---|
+| The leader confirms | 984-1,285 | 1.8-5.3 | 535-686 | 520-927 |
+| Witness | 982-1,236 | 1.8-6.2 | 585-688 | 494-717 |
+| Validated cache | 911-1,197 | 1.3-7.8 | 543-669 | 278-564 |
+| Session at the leader | 1,003-1,272 | 1.7-27 | 524-635 | 254-325 |
+| Witness, and a cycle's early end | 984-1,268 | 2.1-19 | 550-615 | 285-540 |
+
+**These runs do not separate the designs.** In the first, the compilers lowered all costs by a fifth from the first round to the last; within a round the cache saved 3% on average. Loopback has no latency to save.
+The second was meant to run below saturation and did not, so each window inherited its predecessor's queue. Its lower medians with the relay may be real: with two survivors, a query there never waits for a second node's state.
+Two further runs of six nodes on the quiet host exceeded their time limit without a result.
+
+The witness was chosen for what can be counted. With links of 10 ms, `WitnessQueryTest` takes under 30 ms from any node, where four hops take 40. Almost every command is one request, for which the relay needs four hops again.
+The cache can save at most the stage's reads of folder states, 4% of the profile below, and needs an invalidation protocol. The early end of a cycle deserves another trial on separate machines.
+
+## `provider-day`
+
+Three clusters of each build side by side on one 32-core machine, under one generator, with data on its disk. The current build has all changes of this release, and the idle prototypes.
+
+    bench provider-day --nodes 3 --pin --heap-mib 1024 --reader-mailboxes 150 --warm-up 70s --duration 20s --check-one-in 10
+
+| | b4d3e84c | Now |
+|---|---|---|
+| **Messages/s per surviving core** | 11.1; 11.2; 12.9 | 93.6; 95.6; 103.9 |
+| Highest step that passed, on two cores | 22; 22; 26 | 208 three times |
+| What ended it | IMAP p99 of 215-266 ms | IMAP p99 of 208-276 ms at 226/s |
+| Cores used there | 1.1-1.3 | 1.8 |
+| IMAP median; p99, ms | 5-7; 101-157 | 15-21; 75-98 |
+
+That is eight times the former rate, and **misses 100 in two of three runs**, through a [noisy charge for idle sessions](idle-sessions.md#measured). No mailbox had 100,000 messages, and the page cache was not limited.
+Most of the gain is QRESYNC, which b4d3e84c lacks: full lists of flags had been about a third of its CPU, and are its longest commands. The other changes were not measured by themselves.
+
+| Share of a node at 50 messages/s per core, on a busy host | |
+|---|---|
+| JIT compilers, 100 s after the load began | 19% |
+| Sessions' threads; of that, formatting and parsing envelopes | 16%; 4% |
+| The stage's queries; of that, reading records | 8%; 4% |
+| Clients' sockets and TLS, SMTP included | 9% |
+| The rest of the event loop: Raft, the log's compression, peers' sockets | 29% |
+| Scoring, indexing and searches | 10% |
+
+A message with its ten commands costs 8.6 ms at the highest step, and no function has a twentieth of that. The former 16% for writing `FETCH` responses fell with the flag lists, with a text path that reads no clock,
+and with a view that remembers its last run of UIDs.
 
 ## The simulation did not find a stale read
 

@@ -21,4 +21,37 @@ Uploads now get an excerpt too, in the stage that locates their attachments. A `
 
 On 2,000 messages of the SpamAssassin corpus, `THREAD REFERENCES` and six of the seven keys gave exactly Dovecot 2.3.19's response. `CC` differed in one message, whose local part is a control character.
 
-RESULTS
+On 100,000 it was the same, but for one more invalid address in `TO`.
+
+## Against Dovecot
+
+Imported mail on three nodes with 2 GiB heaps, beside Dovecot 2.3.19 with mdbox, one copy and no full-text index. Both used the same disk and 16 **heavily oversubscribed** CPUs.
+Medians of three alternating runs in ms, after a warm-up, so the caches are filled on both sides. The target is twice Dovecot's time plus 5 ms; bold misses it.
+The column for b4d3e84c is from another day and setup, on which Dovecot took up to three times as long.
+
+| Task | 100,000: b4d3e84c | Now | Dovecot | 2,000: Now | Dovecot |
+|---|---|---|---|---|---|
+| Connect, `LOGIN`, `SELECT` | 12 | 3.2 | 20 | 12 | 21 |
+| Resynchronize after 20 changes | 711 | 2.5 | 11 | 3.9 | 3.6 |
+| First page, by arrival | 7.6 | 1.6 | 0.8 | 3.8 | 0.6 |
+| First page, by date | 4,830 | 50 | 222 | 6.6 | 3.2 |
+| Threads | 4,888 | 153 | 661 | 8.1 | 13 |
+| All flags | 699 | 49 | 103 | 2.9 | 2.1 |
+| Header fields of 1,000 | 51 | 16 | 7.2 | 19 | 9.1 |
+| `BODYSTRUCTURE` of 1,000 | 45 | 4.9 | 3.4 | 12.1 | 3.6 |
+| Four searches | 8-176 | 5-163 | 394-6,157 | 3-14 | 8-171 |
+| Download all | 6,566 | **3,592** | 1,392 | **153** | 36 |
+| `COPY` of 10,000, or all | 292 | 144 | 150 | 60 | 36 |
+| `STORE` of those | 219 | **114** | 3.3 | **73** | 1.2 |
+| `MOVE` | 294 | 152 | 214 | 72 | 55 |
+| `EXPUNGE` | 282 | **128** | 46 | **54** | 14 |
+| 300 times `APPEND` | 3,328 | **884** | 373 | **2,213** | 650 |
+
+The resynchronization and the flags are gains of [mod-sequences](mod-sequences.md). A first sort, with an empty cache, was not timed.
+
+| Miss | What stands in the way, by reading the code | Next step |
+|---|---|---|
+| `STORE` | It rewrites every record on three replicas, in 40 operations in turn. The target is 1.2 µs per message | Flags only in the bitmaps, and one operation for a range |
+| `EXPUNGE` | The same 40 operations, each with an fsync | Several at a time |
+| Download | The records of 128 messages, their bodies and the output follow each other | Read the next window while one is written |
+| `APPEND` | Two fsyncs in turn, of the body and of the Raft entry, and four queries. Two fsyncs alone can equal twice Dovecot's time | One query before the upload, and the UID in the upload's result |
