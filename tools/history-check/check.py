@@ -12,7 +12,7 @@ from pathlib import Path
 
 from history import Command, Transaction, read_events
 from losses import LossChecker
-from mailbox_model import check_sequences
+from mailbox_model import OperatorActions, check_sequences
 from mod_sequences import check_mod_sequences
 from safety import Finding, History
 
@@ -112,11 +112,11 @@ def check_replies(history: History, intervals: list[Interval]) -> Iterator[Findi
 
 
 def check_history(
-    history: History, intervals: list[Interval], loss_report: str, replay_time: float = math.inf
+    history: History, intervals: list[Interval], loss_report: str, actions: OperatorActions
 ) -> tuple[list[Finding], list[IntervalStatistics]]:
     losses = LossChecker(history, loss_report)
     findings = [*history.check_safety(losses.listed_deliveries, bool(loss_report)), *losses.check_losses()]
-    findings += check_sequences(history.sequences, replay_time)
+    findings += check_sequences(history.sequences, actions)
     findings += check_mod_sequences(history.flag_listings)
     if intervals:
         findings += check_replies(history, intervals)
@@ -155,12 +155,15 @@ def main() -> None:
     parser.add_argument("history", type=Path, help="the output directory of record.py")
     parser.add_argument("--faults", type=Path, help="a JSON list of objects with the fields of Interval")
     parser.add_argument("--lost", type=Path, help="the output of `cluster list-lost`, after two losses in a copyset")
-    parser.add_argument("--replay-time", type=float, default=math.inf, help="when all nodes restarted on copies")
+    parser.add_argument("--replay-time", type=float, default=math.inf, help="when partitions replayed the message log")
+    parser.add_argument("--replayed-mailboxes", nargs="+", help="the single writers' addresses there, unless all did")
+    parser.add_argument("--drained-nodes", type=int, nargs="+", default=[], help="the ids of nodes that were drained")
     options = parser.parse_args()
     intervals = [Interval(**fields) for fields in json.loads(options.faults.read_text())] if options.faults else []
     history = History(read_events(options.history))
     loss_report = options.lost.read_text() if options.lost else ""
-    findings, rows = check_history(history, intervals, loss_report, options.replay_time)
+    actions = OperatorActions(options.replay_time, options.replayed_mailboxes, options.drained_nodes)
+    findings, rows = check_history(history, intervals, loss_report, actions)
     print_counts(history)
     print(TABLE_HEADER, *(row.format_row() for row in rows), sep="\n")
     evidence_by_rule: dict[str, list[str]] = defaultdict(list)

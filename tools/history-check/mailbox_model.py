@@ -2,7 +2,8 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
+from dataclasses import dataclass
 
 from history import FOLDERS, Command, Message, Snapshot
 from maildir import SAMPLE_BODIES, SAMPLE_MESSAGES, SAMPLE_UID_VALIDITIES
@@ -13,6 +14,24 @@ from safety import Finding
 ANY_UID_VALIDITY = 0
 # The UIDs that a folder skips after its partition has replayed the message log.
 REPLAY_UID_GAP = 1 << 20
+
+
+@dataclass
+class OperatorActions:
+    """The events that change which results are correct. Without `replayed_mailboxes`, all partitions replay."""
+
+    replay_time: float = math.inf
+    replayed_mailboxes: Collection[str] | None = None
+    drained_nodes: Collection[int] = ()
+
+    def get_replay_time(self, mailbox: str) -> float:
+        return self.replay_time if self.replayed_mailboxes is None or mailbox in self.replayed_mailboxes else math.inf
+
+    def is_permanent_refusal(self, command: Command) -> bool:
+        """A drained node refers an import to the other nodes."""
+        if command.node in self.drained_nodes and command.reply.startswith("import 400"):
+            return "has no slots" not in command.reply
+        return bool(command.reply) and not command.reply.startswith(("OK", "NO [UNAVAILABLE]", "NO [OVERQUOTA]"))
 
 
 def get_body(received_seconds: int) -> bytes:
@@ -26,6 +45,16 @@ def sum_bytes(messages: Iterable[Message]) -> int:
 def parse_uid_set(text: str) -> list[int]:
     ranges = [[int(bound) for bound in item.split(":")] for item in text.split(",")]
     return [uid for bounds in ranges for uid in range(bounds[0], bounds[-1] + 1)]
+
+
+def renumber_messages(messages: Iterable[Message]) -> list[Message]:
+    """After a replay, an import under a new UIDVALIDITY numbers each folder from above the gap."""
+    positions: Counter[str] = Counter()
+    renumbered = []
+    for message in sorted(messages):
+        positions[message.folder] += 1
+        renumbered.append(message._replace(uid=max(message.uid, REPLAY_UID_GAP + positions[message.folder])))
+    return renumbered
 
 
 class MailboxModel:
@@ -52,6 +81,13 @@ class MailboxModel:
         """Also applies to folders that are created later, unless an import assigns their UIDs."""
         self.skipped_uid_count = REPLAY_UID_GAP
         self.last_uids = {name: uid + REPLAY_UID_GAP for name, uid in self.last_uids.items()}
+
+    def allow_restored_gaps(self, snapshot: Snapshot) -> None:
+        """A restore that a replay interrupted numbers the folders that it began afterwards from above the gap."""
+        renumbered = renumber_messages(self.messages)
+        folders = {message.folder for message in snapshot.messages if message.uid > REPLAY_UID_GAP}
+        self.messages = {message for message in self.messages if message.folder not in folders}
+        self.messages.update(message for message in renumbered if message.folder in folders)
 
     def rename_folder(self, source: str, target: str) -> None:
         def get_new_name(name: str) -> str:
@@ -95,7 +131,7 @@ class MailboxModel:
                 self.add_messages(SAMPLE_MESSAGES)
                 self.uid_validities |= SAMPLE_UID_VALIDITIES
             case "restore" if exported is not None:
-                self.add_messages(exported.messages)
+                self.add_messages(renumber_messages(exported.messages) if self.skipped_uid_count else exported.messages)
                 self.uid_validities |= dict.fromkeys(exported.uid_validities, ANY_UID_VALIDITY)
                 self.retired_uid_validities |= exported.uid_validities
             case "create":
@@ -113,8 +149,6 @@ class MailboxModel:
                 self.messages.update(message._replace(flags="\\Deleted") for message in selected)
             case "expunge":
                 self.messages.difference_update(message for message in selected if "\\Deleted" in message.flags)
-        if command.reply and not command.reply.startswith(("OK", "NO [UNAVAILABLE]", "NO [OVERQUOTA]")):
-            yield "permanent_refusal", str(command)
 
     def is_partial_result(self, snapshot: Snapshot) -> bool:
         """Without an OK, a command may have changed only some of its messages. RENAME is atomic."""
@@ -171,19 +205,23 @@ def check_derived_values(snapshot: Snapshot) -> Iterator[Finding]:
             yield "wrong_quota", f"{context}: used_bytes={used_bytes} and SIZE={size_bytes} got {reply}"
 
 
-def check_sequences(sequences: dict[str, list[Command | Snapshot]], replay_time: float = math.inf) -> Iterator[Finding]:
+def check_sequences(sequences: dict[str, list[Command | Snapshot]], actions: OperatorActions) -> Iterator[Finding]:
     snapshots = [event for events in sequences.values() for event in events if isinstance(event, Snapshot)]
     last_snapshots = {snapshot.mailbox: snapshot for snapshot in snapshots}
     for mailbox, events in sequences.items():
-        model = MailboxModel()
+        model, replay_time = MailboxModel(), actions.get_replay_time(mailbox)
         for event in events:
             if isinstance(event, Command):
                 if event.start >= replay_time and not model.skipped_uid_count:
                     model.skip_uids()
                 yield from model.apply_command(event, last_snapshots.get(event.source))
+                if actions.is_permanent_refusal(event):
+                    yield "permanent_refusal", str(event)
             else:
                 if model.command is events[0] and model.command.start < replay_time <= event.start:
                     model.folders_with_optional_gap = set(model.last_uids)
+                    if model.command.kind == "restore":
+                        model.allow_restored_gaps(event)
                 yield from model.check_snapshot(event)
                 yield from check_derived_values(event)
         if mailbox not in last_snapshots or not last_snapshots[mailbox].is_final:

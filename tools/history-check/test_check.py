@@ -8,6 +8,7 @@ from random import Random
 from check import Interval, check_history
 from history import MAX_UID, Event, Failure, Operation, Transaction
 from messages import compute_digest, create_message, format_envelope, identify_message
+from mailbox_model import OperatorActions
 from safety import History
 
 OPEN_RANGE = "unknown  0-7-30 to end  from node 0 for any partition; last known append at 2027-01-01T00:00:00Z"
@@ -31,7 +32,7 @@ class CheckerTest(unittest.TestCase):
 
     def assert_rules(self, *expected_rules: str, failed_node: int = 0) -> None:
         intervals = [Interval("fault", 0, 20, [failed_node], True, True)]
-        findings, _ = check_history(History(self.events), intervals, self.loss_report)
+        findings, _ = check_history(History(self.events), intervals, self.loss_report, OperatorActions())
         self.assertEqual({rule for rule, _ in findings}, set(expected_rules))
 
     def set_folder(self, keys: str) -> None:

@@ -3,7 +3,7 @@
 import unittest
 
 from history import Command, Message, Snapshot
-from mailbox_model import REPLAY_UID_GAP, check_sequences, sum_bytes
+from mailbox_model import REPLAY_UID_GAP, OperatorActions, check_sequences, sum_bytes
 from maildir import SAMPLE_MESSAGES, SAMPLE_UID_VALIDITIES
 from messages import TOPICS
 
@@ -28,10 +28,10 @@ class MailboxModelTest(unittest.TestCase):
         self.events: list[Command | Snapshot] = [Command("import", "user", reply="OK"), self.imported]
         self.events += [Command("create", "user", target="A", reply="OK"), self.created, self.command, self.copied]
         self.sequences = {"user": self.events}
-        self.replay_time = 1.0
+        self.actions = OperatorActions(replay_time=1.0)
 
     def assert_rules(self, *expected_rules: str) -> None:
-        self.assertEqual({rule for rule, _ in check_sequences(self.sequences, self.replay_time)}, set(expected_rules))
+        self.assertEqual({rule for rule, _ in check_sequences(self.sequences, self.actions)}, set(expected_rules))
 
     def assert_result(self, messages: list[Message], *expected_rules: str, **uid_validities: int) -> None:
         self.events[-1] = create_snapshot(messages, self.events[-1].mailbox, **uid_validities)
@@ -47,7 +47,7 @@ class MailboxModelTest(unittest.TestCase):
             self.assert_rules("missing_uid")
 
     def test_requires_uid_gap_after_replay_and_rejects_it_before(self) -> None:
-        self.command.start = self.replay_time
+        self.command.start = self.actions.replay_time
         self.assert_rules("missing_uid", "wrong_state")
         self.command.copied_uids = f"7 2,5,8 {REPLAY_UID_GAP + 1}:{REPLAY_UID_GAP + 3}"
         copies = [message._replace(uid=message.uid + REPLAY_UID_GAP) for message in COPIES]
@@ -56,14 +56,50 @@ class MailboxModelTest(unittest.TestCase):
         self.assert_rules("missing_uid", "wrong_state")
 
     def test_allows_imported_folder_without_gap_only_if_the_replay_interrupted_the_import(self) -> None:
-        self.command.target, self.command.start = "Archive", self.replay_time
-        for self.imported.start, allowed_gaps in (0, [REPLAY_UID_GAP]), (self.replay_time, [0, REPLAY_UID_GAP]):
+        self.command.target, self.command.start = "Archive", self.actions.replay_time
+        for self.imported.start, allowed_gaps in (0, [REPLAY_UID_GAP]), (self.actions.replay_time, [0, REPLAY_UID_GAP]):
             for gap in 0, 1, REPLAY_UID_GAP:
                 last_uid = SAMPLE_MESSAGES[-1].uid + gap
                 copies = [copy._replace(folder="Archive", uid=last_uid + copy.uid) for copy in COPIES]
                 self.command.copied_uids = f"{SAMPLE_UID_VALIDITIES['Archive']} 2,5,8 {copies[0].uid}:{copies[-1].uid}"
                 expected_rules = () if gap in allowed_gaps else ("missing_uid", "wrong_state")
                 self.assert_result(SAMPLE_MESSAGES + copies, *expected_rules, A=7)
+
+    def test_requires_uid_gap_only_in_replayed_mailboxes(self) -> None:
+        self.command.start = self.actions.replay_time
+        self.actions.replayed_mailboxes = ["other"]
+        self.assert_rules()
+        self.actions.replayed_mailboxes = ["user"]
+        self.assert_rules("missing_uid", "wrong_state")
+
+    def test_requires_uids_above_the_gap_for_a_restore_after_a_replay(self) -> None:
+        self.events = [Command("restore", "other", "user", start=1.0, reply="OK"), create_snapshot([], "other")]
+        self.sequences["other"] = self.events
+        new_values = {name: value + 1 for name, value in self.copied.uid_validities.items()}
+        renumbered = [
+            message._replace(uid=REPLAY_UID_GAP + position)
+            for folder in new_values
+            for position, message in enumerate((item for item in self.copied.messages if item.folder == folder), 1)
+        ]
+        self.assert_result(renumbered, **new_values)
+        self.assert_result(self.copied.messages, "wrong_state", **new_values)
+
+        # A restore that the replay interrupts may have a gap in some folders, each as a whole.
+        self.events[0].start = 0
+        mixed = [message for message in renumbered if message.folder == "A"] + SAMPLE_MESSAGES
+        for messages, expected_rules in (mixed, ()), (mixed[1:] + COPIES[:1], ("wrong_state",)):
+            self.events[-1] = create_snapshot(messages, "other", **new_values)
+            self.events[-1].start = self.actions.replay_time
+            self.assert_rules(*expected_rules)
+
+    def test_allows_only_a_drained_node_to_refuse_an_import_for_lack_of_slots(self) -> None:
+        refused = Command("import", "user", node=2, reply="import 400 {'error': 'This node has no slots'}")
+        self.events += [refused, self.copied]
+        self.assert_rules("permanent_refusal")
+        self.actions.drained_nodes = [2]
+        self.assert_rules()
+        refused.reply = "import 400 {'error': 'The import is refused'}"
+        self.assert_rules("permanent_refusal")
 
     def test_requires_each_message_of_unconfirmed_move_in_one_folder(self) -> None:
         self.command.kind, self.command.reply = "move", ""
