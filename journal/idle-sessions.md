@@ -25,7 +25,7 @@ The three changes were not measured separately.
 | Cores per million sessions | b4d3e84c | Now |
 |---|---|---|
 | `measure_idle.py`, 10,000 sessions with TLS: all CPU, less that without sessions | 31 | |
-| 9,000 plain sessions for 90 s: the profile's samples in sessions, watches and socket writes, on the entry node and twice one of the two others | | At most 1.0 |
+| 9,000 plain sessions for 90 s: the profile's samples in sessions, watches and socket writes, on the entry node and twice one of the two others | | About 1 |
 | `provider-day`: 2,000 sessions with TLS for 30 s, less the next 30 s without them; three runs | 2, 26, 31 | 0, 7, 9 |
 
 The profile includes the closing of all connections. With those 9,000 sessions, all three nodes together used 0.09-0.10 cores, and 0.13 just after their start with one session. A notification took 10-20 ms.

@@ -39,7 +39,7 @@ A fifth variant, not committed, let a session's task end a [cycle's](cycles.md) 
 | Witness, and a cycle's early end | 984-1,268 | 2.1-19 | 550-615 | 285-540 |
 
 **These runs do not separate the designs.** In the first, the compilers lowered all costs by a fifth from the first round to the last; within a round the cache saved 3% on average. Loopback has no latency to save.
-The second was meant to run below saturation and did not, so each window inherited its predecessor's queue. Its lower medians with the relay may be real: with two survivors, a query there never waits for a second node's state.
+The second was meant to run below saturation and did not, so each window inherited its predecessor's queue. Its lower medians with the relay may be real; their cause was not isolated.
 Two further runs of six nodes on the quiet host exceeded their time limit without a result.
 
 The witness was chosen for what can be counted. With links of 10 ms, `WitnessQueryTest` takes under 30 ms from any node, where four hops take 40. Almost every command is one request, for which the relay needs four hops again.
