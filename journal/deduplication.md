@@ -29,3 +29,23 @@ The first version stored attempts in a Raft partition. In `TakeoverTest`, a requ
 processes of a 5-node cluster: each death took that partition's leader or majority away, and attempts went unrecorded.
 Attempts now live in the memory of all reachable holders, and every exchange spreads all of them. That needs no
 majority, and the same exchange tells whether an attempt's process is still alive.
+
+## One entry for 128 writers
+
+On 300 nodes a batch has 1.1 deliveries, so 0.83 of a replica's 2.3 RocksDB writes per delivery were applied sequences. Nearly every such set is one range from 0.
+
+| Option | Verdict |
+|---|---|
+| A decoded table in memory, a delta per operation and snapshots | Not built. Detached executions, state transfers and followers that [copy writes](copied-writes.md) would all have to keep it current |
+| Entries that stay in the cache until a flush | Unsafe: see [the state store](state-store-cost.md#not-built) |
+| **A slot of 16 bytes per writer, in blocks of 128** | Chosen, as format 9. Any other set, and a writer's earlier stream, keeps its own entry. An operation copies and writes a block once |
+
+The step benchmark with 300 writers and 1 to 200 batches per operation, of which 5% had a gap. Both formats shared one CPU. CPU µs per delivery on one replica, in two windows of 400,000:
+
+| | An entry per stream | Blocks |
+|---|---|---|
+| Deliveries and commands, which share the write-backs | 15.3; 13.6 | 13.1; 12.7 |
+| With queries, flushes, compactions and garbage collection | 24.3; 23.2 | 21.7; 22.3 |
+
+That is 4% to 11% of the state's cost, or under 1% of a node. The estimate had been twice that: a rewritten key's position in the memtable is probably cheaper to find than a new message's.
+Written bytes are equal, because the memtable had already dropped the older versions.
