@@ -3,6 +3,7 @@ package io.stageflow.simulation.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.KeyValueStore;
+import io.stageflow.control.ControlSettings;
 import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
@@ -154,7 +155,10 @@ class LoadedGroupTest {
 
     @Test
     void overloadedNodesSyncAtMostTwentyTimesASecond() {
-        cluster.treatNodesAsLoaded();
+        cluster.nodes
+                .listRunningNodes()
+                .forEach(node -> IntStream.range(0, 20)
+                        .forEach(_ -> node.environment().getLoadMonitor().recordCpuUtilization(1, 1)));
         cluster.nodes
                 .listRunningNodes()
                 .forEach(node -> node.membership().getPeerHealth().setOverloadSignal(() -> true));
@@ -162,8 +166,9 @@ class LoadedGroupTest {
         cluster.simulation.advanceTime(Duration.ofSeconds(2));
         double syncCount = cluster.sumMetric("raft_wal_syncs");
 
-        // A request may wait for the answer to the previous one, and then for a sync of its own.
-        assertThat(cluster.measureLatency(Duration.ofSeconds(5), 0.99)).isLessThan(Duration.ofMillis(110));
+        // A request may wait for the answer to the previous one, then for a sync of its own, and for six cycles.
+        assertThat(cluster.measureLatency(Duration.ofSeconds(5), 0.99))
+                .isLessThan(Duration.ofMillis(110).plusNanos(6 * ControlSettings.MAX_CYCLE_NANOS));
 
         assertThat(cluster.sumMetric("raft_wal_syncs") - syncCount).isLessThanOrEqualTo(3 * (5 * 20 + 1));
         cluster.verifyReplicas();

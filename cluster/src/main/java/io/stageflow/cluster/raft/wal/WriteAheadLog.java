@@ -314,11 +314,12 @@ public final class WriteAheadLog {
     }
 
     /**
-     * A sync costs more CPU than the command that it stores, so a node that refuses requests spaces its syncs. A slow
-     * node's acknowledgments are late already. See {@code journal/follower-batching.md}.
+     * A sync costs more CPU than the command that it stores, so a saturated node that refuses requests spaces its
+     * syncs. A slow node's acknowledgments are late already. See {@code journal/follower-batching.md}.
      */
     private long computeLingerNanos() {
         return health.isLocalCpuOverloaded()
+                        && environment.getLoadMonitor().getCycleNanos() > 0
                         && !health.isSlow(environment.getNodeId())
                         && pending.sizeBytes < maxPendingBytes / 8
                         && environment.isEnabled(Mechanism.RAFT_LINGER)
