@@ -95,3 +95,20 @@ In one pair of whole surges, the second variant had 527/s against 577/s, and an 
 
 A replica that waits up to 8 ms for as many writers as the previous interval had (e238bdc, removed in 1c98ecd) saved 15% of the log's thread.
 The event loop used 1% more, and the node's total fell by under 1%.
+
+## Long rounds
+
+On 100 saturated nodes, a request to a relay carried 9 deliveries, and an operation 36. The limit for a delivery's p99 in an overload is 5 s, and the oldest message of a typical node was under 2 s old.
+A saturated writer now skips the odd rounds of the wall clock, unless 512 deliveries wait. Relays and leaders keep their intervals, so no timeout changes, and retries are not skipped.
+
+| | Without | With |
+|---|---|---|
+| Six simulated nodes: Raft operations | 100% | Under 60% |
+| 100 real nodes, with other changes: requests to relays and leaders per node and second | 39.5 | 29.6 |
+| Their operations with deliveries | 9.0 | 9.9 |
+| The typical node's oldest message at its worst, s | 1.7 | 2.4 |
+
+The real operations did not fall, because the signal was wrong. It was the event loop's cycle, which was off in over a tenth of the overload's samples. A leader submits an operation for one batch, so a few writers
+kept every round alive. A node that refuses requests with a loaded CPU now skips too. That has not run on real nodes of this size.
+
+Pushed records had stayed in a relay's budget until their batch's outcome, which two rounds' worth would have filled. They are now freed when they are passed on.

@@ -1,0 +1,29 @@
+# What stands in the way of cheaper replication
+
+The goal was half of the CPU between a scored message and its three applied replicas. **It was missed.** By profiles and counts, the changes below remove about a quarter of it on 100 to 300 nodes; no run there has them all.
+
+| Change | µs per message of about 1,600 | Basis |
+|---|---|---|
+| [Copied writes](copied-writes.md) | 20 | Half of a measured design |
+| [A batched follower, and spaced fsyncs](follower-batching.md) | 35 | Counts on six nodes, at the large cluster's prices |
+| [Sender gossip](sender-gossip.md) | 22 | A fifth of the merging, in a model |
+| [Long rounds](linger.md#long-rounds) | 10 to 25 | Counts |
+| [Sequence blocks](deduplication.md#one-entry-for-128-writers) | 5 to 10 | The step benchmark |
+| One copy fewer of each RPC message, and no membership plan per tick | 5 | Their frames in the profile; not timed |
+
+The profile of 100 half-core nodes before them, in µs per message:
+
+| Work | µs | Why it stays |
+|---|---|---|
+| RocksDB: reads 51, inserts 16, flushes and compactions 36 | 103 | Every access misses the processor's caches. An append-only store would save an estimated 35, for a new design of reclamation, splits and transfers |
+| Sending to peers, nearly all in the kernel | 49 | It follows bytes as much as writes: 32 KB per message, mostly bodies |
+| `Rpc`, with parsing and encoding | 28 | |
+| All classes of `delivery` | 16 | Opaque bytes through relays could save only a part of this and of the row above |
+| Any other class of Raft, partitions or membership | Under 12 | |
+
+Outcomes that travel with the next round's requests would save about 13 µs, and block each partition's queue for two rounds. They were not built.
+
+## Idle CPU
+
+Five idle nodes, two minutes after their start, used 2.4% of a core each: the event loop 1.3%, with 55 wake-ups a second, and the compilers 0.8%. Of the loop's time, heartbeats take a third, the admission tick a sixth and the Raft tick a seventh.
+Skipping the membership plan removes about 3% of it. The 1% needs longer intervals, and so slower failure detection. That was not built.
