@@ -29,6 +29,9 @@ the wrong value on all three. Executing the first 256 entries after each start (
 Now the leader holds the writes until the other follower's heartbeat shows an equal checksum. Two of three members then agree, and would outvote the third in any case.
 So no sample is needed, and the vote is as strong as before. The price is half of the gain, and a receiver that applies about two heartbeats later.
 
+Holding back the receiver's commit index had a defect, which the same independent check found: it could hide a committed membership entry, and MicroRaft supports only one that is uncommitted.
+200 seeds of `RaftFaultTest` and 200 scenarios had passed. The index now always includes the last applied one.
+
 ## Gain
 
 The [step benchmark](state-store-cost.md#method) with 1 to 200 batches per operation. One process gave the same entries to a leader and two followers, each with its own RocksDB. CPU µs per
