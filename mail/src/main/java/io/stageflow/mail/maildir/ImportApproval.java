@@ -48,8 +48,9 @@ record ImportApproval(MailboxClient client, ImportOptions options, ImportRun run
     /** The messages are detached first, because the next run after an interruption may find no conflict. */
     private void resolveConflicts(Consumer<String> onWarning) {
         boolean skipsFiles = options.unknownFiles() == UnknownFiles.SKIP;
+        boolean isRolledBack = run.comparisons.values().stream().anyMatch(SourceComparison::provesRollback);
         run.comparisons.forEach((folder, comparison) -> {
-            long messageCount = comparison.detachMessages(/* includesUnlisted= */ skipsFiles);
+            long messageCount = comparison.detachMessages(/* includesUnlisted= */ skipsFiles, isRolledBack);
             if (messageCount > 0) {
                 onWarning.accept("folder=%s keeps %d messages that the Maildir lacks. No import will expunge them."
                         .formatted(folder.name(), messageCount));

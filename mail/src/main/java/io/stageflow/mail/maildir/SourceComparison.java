@@ -36,6 +36,11 @@ final class SourceComparison {
     private final Long2LongMap unrecordedFileIds = new Long2LongOpenHashMap();
     private final List<String> unknownFileLines = new ArrayList<>();
 
+    /** The highest UID whose file was imported. Any backup that has this file had also assigned the lower UIDs. */
+    private long lastKnownUid;
+
+    private boolean hasReusedUid;
+
     SourceComparison(String name, ImportTargets.EarlierImport earlierImport, ImportedFileClient records, long lastUid) {
         this.name = name;
         this.earlierImport = earlierImport;
@@ -56,14 +61,17 @@ final class SourceComparison {
             }
             long fileId = MessageFiles.computeFileId(file);
             if (recordedIds.get(uid) == fileId) {
+                lastKnownUid = Math.max(lastKnownUid, uid);
                 return true;
             }
             unrecordedFileIds.put(uid, fileId);
             if (getMatcher.get().hasMessage(earlierImport.folderId(), uid, file, recordedIds.containsKey(uid))) {
                 matchedUids.add(uid);
+                lastKnownUid = Math.max(lastKnownUid, uid);
                 return !canRecord || mayContinue.getAsBoolean();
             }
             unknownUids.add(uid);
+            hasReusedUid |= recordedIds.containsKey(uid);
             if (unknownFileLines.size() < MAX_LISTED_FILE_COUNT) {
                 unknownFileLines.add("\n  uid=%d file=%s".formatted(uid, file));
             }
@@ -94,18 +102,26 @@ final class SourceComparison {
         return conflicts;
     }
 
+    /** Whether the source has certainly gone backwards. An unknown file can also be one that a client has expunged. */
+    boolean provesRollback() {
+        return lastUid < earlierImport.lastSourceUid() || hasReusedUid;
+    }
+
     /**
      * Protects from all later imports the messages that the source has lost by going backwards, and with
      * {@code includesUnlisted} all that it lacks. Returns their number.
+     *
+     * @param isRolledBack whether the source may have lost any UID above the last known one, and since passed it again
      */
-    long detachMessages(boolean includesUnlisted) {
+    long detachMessages(boolean includesUnlisted, boolean isRolledBack) {
         int folderId = earlierImport.folderId();
         if (folderId == 0) {
             return 0;
         }
         MailboxClient client = records.client();
-        LongPredicate isLost =
-                uid -> uid > lastUid || unknownUids.contains(uid) || (includesUnlisted && !listedUids.contains(uid));
+        LongPredicate isLost = uid -> uid > lastUid
+                || unknownUids.contains(uid)
+                || ((includesUnlisted || (isRolledBack && uid > lastKnownUid)) && !listedUids.contains(uid));
         SequenceSet uids = new SequenceSet();
         FolderUids.splitBatches(client.readUids(folderId))
                 .flatMap(batch -> client.readMessages(folderId, batch).getMessagesList().stream())

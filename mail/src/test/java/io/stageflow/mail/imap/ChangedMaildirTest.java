@@ -129,6 +129,28 @@ class ChangedMaildirTest {
         assertMessageCount("INBOX", 2);
     }
 
+    /** The restored source has assigned uid=4 again and expunged that file. Its backup had uid=2, but not uid=1. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void importAfterARollbackKeepsTheMessagesThatTheBackupMayLack(boolean reusesUid) throws Exception {
+        writeFolder("", 7, 1, 2, 4);
+        writeFolder(".Work", 8, 1);
+        importMaildir();
+        writeFolder("", 7, 2);
+        writeFolder(".Work", 8);
+        Files.writeString(maildir.resolve(".Work/cur/other"), "\nx");
+        Files.writeString(
+                maildir.resolve(".Work/dovecot-uidlist"), reusesUid ? "3 V8 Ga8 N6\n1 :other\n" : "3 V8 Ga8 N1\n");
+        if (!reusesUid) {
+            Files.delete(maildir.resolve(".Work/cur/other"));
+        }
+
+        assertRefusal("folder=Work");
+        importMaildir(UnknownFiles.IMPORT);
+
+        assertThat(runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH 2 4\n");
+    }
+
     @Test
     void firstImportOfAFolderNeedsAChoiceOfUidValidity() throws Exception {
         ImportOptions noOptions = TestImportOptions.createOptions(UidValidity.AUTO, false);
