@@ -80,7 +80,8 @@ class CachedMailbox(SessionFactory):
         index = self.random.randrange(len(uids))
         length = MIN_MESSAGE_COUNT if self.random.random() < 0.03 else self.random.randint(1, 4)
         uid_set = f"{uids[index]}:{uids[index : index + length][-1]}"
-        store = f"{self.random.choice('+-')}FLAGS{self.random.choice(('', '.SILENT'))} ({self.random.choice(FLAG_NAMES)})"
+        operation = self.random.choice(("+FLAGS", "-FLAGS", "+FLAGS.SILENT", "-FLAGS.SILENT"))
+        store = f"{operation} ({self.random.choice(FLAG_NAMES)})"
         target = FOLDERS[folder == FOLDERS[0]]
         commands = [f"UID STORE {uid_set} {store}"] * 3 + [f"STORE {index + 1} {store}"] * 3
         commands += [f"UID COPY {uid_set} {target}", f"UID MOVE {uid_set} {target}", "EXPUNGE"]

@@ -52,12 +52,14 @@ class LossChecker:
         }
         self.listed_deliveries: set[tuple[str, str]] = set()
         self.unmatched_items: list[tuple[str, str]] = []
+        # The deliveries to these mailboxes are not recorded.
+        cached_mailboxes = {listing.mailbox for listing in history.flag_listings}
         by_queue_id = {transaction.queue_id: transaction for transaction in history.transactions.values()}
         for queue_id, mailbox in sorted(set(ITEM_LINE.findall(report)), key=lambda item: parse_queue_id(item[0])):
             transaction = by_queue_id.get(queue_id) or self.find_transaction_without_id(queue_id, mailbox)
             if transaction is not None and mailbox in transaction.mailboxes:
                 self.listed_deliveries.add((transaction.key, mailbox))
-            else:
+            elif mailbox not in cached_mailboxes:
                 self.unmatched_items.append((queue_id, mailbox))
 
     def find_transaction_without_id(self, queue_id: str, mailbox: str) -> Transaction | None:

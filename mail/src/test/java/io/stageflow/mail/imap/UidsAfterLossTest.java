@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.imap.ImapFixture.Client;
+import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.mailbox.client.MessageUploads;
 import io.stageflow.mail.maildir.ImportOptions.UidValidity;
@@ -321,6 +322,31 @@ class UidsAfterLossTest {
         new MaildirImporter(
                         fixture.runtime, ImapFixture.USER, TestImportOptions.createOptions(choice, false), () -> true)
                 .importMailbox(maildir);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB20", message = "HIGHESTMODSEQ after a rollback that has lost an import")
+    void modSequenceDoesNotFallWithALostImport() throws IOException {
+        MailboxCommand.Builder command = MailboxCommand.newBuilder().setFolderId(Folders.JUNK.getFolderId());
+        command.getImportMessagesBuilder().setSourceUidValidity(77);
+        List.of(lostState, newState).forEach(fixture -> fixture.executeAtOffset(-3600, command));
+        command.getImportMessagesBuilder()
+                .addMessagesBuilder()
+                .getMessageBuilder()
+                .setUid(1);
+        lostState.executeAtOffset(0, command);
+        newState.runtime.getKeyedClient().setReplayCount(1);
+
+        assertThat(readUidValidity(newState.selectInbox(), "Junk")).isEqualTo(77);
+        assertThat(readHighestModSequence(newState))
+                .as("HIGHESTMODSEQ after a rollback that has lost an import")
+                .isGreaterThanOrEqualTo(readHighestModSequence(lostState));
+    }
+
+    private static long readHighestModSequence(ImapFixture fixture) throws IOException {
+        return Long.parseLong(fixture.selectInbox()
+                .runCommand("STATUS Junk (HIGHESTMODSEQ)")
+                .replaceFirst("(?s).*\\(HIGHESTMODSEQ (\\d+).*", "$1"));
     }
 
     /** An INBOX that no client has selected has no stored state. */
