@@ -6,14 +6,15 @@ import java.util.Arrays;
  * Finds how many batches of a stage should run at once.
  *
  * <p>The input is the geometric mean of the service times in each round of {@code limit} completions, without those far
- * above its median. Some calls are slow whatever the load. Below the capacity of the resource behind the stage, service
- * time is constant; above it, service time grows in proportion to the limit. Each round multiplies the limit by
+ * from its median. Some calls are slow or fast whatever the load. Below the capacity of the resource behind the stage,
+ * service time is constant; above it, service time grows in proportion to the limit. Each round multiplies the limit by
  * {@code TOLERANCE * unloadedServiceTime / serviceTime}, which reaches {@code TOLERANCE} times the capacity in one step
  * from above and geometrically from below. The limit grows only while it is what holds work back. A periodic round at
  * half the limit measures the unloaded service time again.
  *
  * <p>A resource can also turn slower without being saturated. If half the concurrency does not shorten the service
- * time, that time becomes the unloaded one, and the reduction is undone. Not thread-safe.
+ * time, that time becomes the unloaded one, and the reduction is undone. A slow round in which some calls still took
+ * the unloaded time met no queue, and counts as unloaded. Not thread-safe.
  */
 public final class ConcurrencyController {
     private static final double TOLERANCE = 1.5;
@@ -41,6 +42,9 @@ public final class ConcurrencyController {
     private int roundCount;
     private boolean wasLimited;
 
+    /** A time near the unloaded one, of a batch of this round that started in the last free slot. */
+    private double unqueuedServiceNanos = Double.POSITIVE_INFINITY;
+
     /** The round with the highest load since the current reduction began, or last proved effective. */
     private Round peakRound = EMPTY_ROUND;
 
@@ -63,6 +67,11 @@ public final class ConcurrencyController {
         roundServiceNanos[roundSize] = Math.max(1, serviceNanosPerItem);
         roundConcurrencySum += startConcurrency;
         wasLimited |= hasBacklog;
+        if (startConcurrency >= limit
+                && serviceNanosPerItem <= TOLERANCE * unloadedServiceNanos
+                && OUTLIER_RATIO * serviceNanosPerItem >= unloadedServiceNanos) {
+            unqueuedServiceNanos = (double) serviceNanosPerItem;
+        }
         if (++roundSize < Math.max(MIN_ROUND_SIZE, limit)) {
             return;
         }
@@ -71,6 +80,9 @@ public final class ConcurrencyController {
         // Phase 0 halves the limit, phases 1 and 2 drain the batches that started before, and phase 3 measures.
         int phase = ++roundCount < ROUNDS_PER_PROBE ? ROUNDS_PER_PROBE : roundCount % ROUNDS_PER_PROBE;
         unloadedServiceNanos = phase == 3 ? meanServiceNanos : Math.min(unloadedServiceNanos, meanServiceNanos);
+        if (OUTLIER_RATIO * unqueuedServiceNanos < roundServiceNanos[roundSize / 2]) {
+            meanServiceNanos = unloadedServiceNanos;
+        }
         if (phase > 3 && meanServiceNanos > TOLERANCE * unloadedServiceNanos) {
             checkReduction(new Round(meanConcurrency, meanServiceNanos));
         } else {
@@ -83,14 +95,15 @@ public final class ConcurrencyController {
         limit = Math.clamp(Math.max(lowerBound, limit * (phase < 3 ? probeFactor : gradient)), minLimit, maxLimit);
         roundSize = 0;
         roundConcurrencySum = 0;
+        unqueuedServiceNanos = Double.POSITIVE_INFINITY;
         wasLimited = false;
     }
 
     private double computeTypicalNanos() {
         Arrays.sort(roundServiceNanos, 0, roundSize);
-        long maxNanos = OUTLIER_RATIO * roundServiceNanos[roundSize / 2];
+        long medianNanos = roundServiceNanos[roundSize / 2];
         return Math.exp(Arrays.stream(roundServiceNanos, 0, roundSize)
-                .filter(nanos -> nanos <= maxNanos)
+                .filter(nanos -> nanos <= OUTLIER_RATIO * medianNanos && medianNanos <= OUTLIER_RATIO * nanos)
                 .mapToDouble(Math::log)
                 .average()
                 .orElseThrow());

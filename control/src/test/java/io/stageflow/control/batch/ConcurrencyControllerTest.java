@@ -71,6 +71,33 @@ class ConcurrencyControllerTest {
                 .isLessThan(2.0 * slowdownFactor * SERVICE_NANOS);
     }
 
+    /** As in Rspamd while its resolver is silent, only the scans that need no lookup are fast. Nothing is saturated. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.1, 0.2, 0.33, 0.5, 0.7, 0.9})
+    void keepsUsingAScannerWithFastAndSlowCalls(double fastShare) {
+        ConcurrencyController controller = new ConcurrencyController(1, 1024);
+        SplittableRandom random = new SplittableRandom(1);
+        PriorityQueue<Call> calls = new PriorityQueue<>(Comparator.comparingLong(Call::endNanos));
+        int neededConcurrency = 100;
+        long durationNanos = 1500 * SERVICE_NANOS;
+        long busyNanos = 0;
+        for (long nowNanos = 0; nowNanos < durationNanos; ) {
+            while (calls.size() < Math.min(neededConcurrency, controller.getLimit())) {
+                long meanNanos = random.nextDouble() < fastShare ? SERVICE_NANOS / 20 : 20 * SERVICE_NANOS;
+                long endNanos = nowNanos + random.nextLong(meanNanos * 3 / 4, meanNanos * 5 / 4);
+                calls.add(new Call(nowNanos, endNanos, calls.size() + 1));
+            }
+            Call call = calls.remove();
+            nowNanos = call.endNanos();
+            busyNanos += nowNanos - call.startNanos();
+            controller.recordCompletion(
+                    nowNanos - call.startNanos(), call.startConcurrency(), controller.getLimit() < neededConcurrency);
+        }
+        assertThat((double) busyNanos / (double) durationNanos / neededConcurrency)
+                .as("share of the needed concurrency")
+                .isGreaterThan(0.8);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {2, 20, 300})
     void saturatesScannerWithoutLongQueue(int scannerCapacity) {
