@@ -10,12 +10,15 @@ import org.apache.commons.codec.digest.MurmurHash2;
  * attempts and grace logins of a password policy, and can modify the entry.
  */
 final class LdapCredentials {
-    /** Only a new password changes these: OpenLDAP's ppolicy, Active Directory, 389 Directory Server and Kerberos. */
-    private static final List<String> PASSWORD_ATTRIBUTES =
-            List.of("pwdChangedTime", "pwdLastSet", "pwdUpdateTime", "krbLastPwdChange");
+    /**
+     * Each new password, and nothing else, changes these: OpenLDAP's ppolicy, Active Directory and 389 Directory
+     * Server. Kerberos's krbLastPwdChange can belong to another password than the one that a bind checks.
+     */
+    private static final List<String> PASSWORD_ATTRIBUTES = List.of("pwdChangedTime", "pwdLastSet", "pwdUpdateTime");
 
     private static final List<String> LOCK_ATTRIBUTES = List.of(
             "pwdAccountLockedTime",
+            "pwdStartTime",
             "pwdEndTime",
             "userAccountControl",
             "lockoutTime",

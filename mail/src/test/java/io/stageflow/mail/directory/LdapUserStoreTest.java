@@ -170,7 +170,50 @@ class LdapUserStoreTest {
         }
     }
 
-    private Server createPolicyServer(boolean hidesChangeTime) throws IOException {
+    /** MIT Kerberos keeps its keys in the user's entry, independently of userPassword. */
+    @Test
+    void sessionEndsAfterAPasswordChangeThatKeepsTheKerberosPassword() throws Exception {
+        assertChangeEndsSession(
+                new Server(
+                        "attributetype ( 1.3.6.1.4.1.32473.1 NAME 'krbLastPwdChange' SYNTAX 1.3.6.1.4.1.1466.115.121.1.24 )",
+                        formatUser("bob", "krbLastPwdChange: 20200101000000Z")),
+                "userPassword",
+                "changed");
+    }
+
+    @Test
+    void sessionEndsWhenItsAccountIsNotYetValid() throws Exception {
+        assertChangeEndsSession(
+                createPolicyServer(/* hidesChangeTime= */ false, "pwdChangedTime: 20200101000000Z"),
+                "pwdStartTime",
+                "20990101000000Z");
+    }
+
+    @Test
+    @ExpectedFailure(issue = "LP1", message = "session after the change")
+    void sessionEndsAfterAPasswordChangeThatKeepsTheChangeTime() throws Exception {
+        assertChangeEndsSession(
+                new Server("moduleload ppolicy", formatUser("bob", "pwdChangedTime: 20200101000000Z")),
+                "userPassword",
+                "changed");
+    }
+
+    private void assertChangeEndsSession(Server server, String attribute, String value) throws Exception {
+        try (TestProcess _ = server.startProcess();
+                LDAPConnection administrator = server.connectAdministrator()) {
+            StoredDirectory directory = openDirectory(server.url);
+            Account account = directory.authenticate(BOB, "secret").join().orElseThrow();
+
+            replaceValue(administrator, "bob", attribute, value);
+
+            assertThat(directory.authenticate(BOB, "secret").join()).isEmpty();
+            assertThat(directory.confirmLogin(BOB, "secret", account).join())
+                    .as("session after the change")
+                    .isEmpty();
+        }
+    }
+
+    private Server createPolicyServer(boolean hidesChangeTime, String... userLines) throws IOException {
         return new Server(
                 "moduleload ppolicy",
                 List.of(
@@ -179,7 +222,7 @@ class LdapUserStoreTest {
                         "lastbind on",
                         "overlay ppolicy",
                         "ppolicy_default cn=policy,o=test"),
-                formatUser("bob"),
+                formatUser("bob", userLines),
                 """
                 dn: cn=policy,o=test
                 objectClass: device
