@@ -9,6 +9,7 @@ import io.stageflow.core.graph.Body;
 import io.stageflow.mail.TestProcess;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.score.Verdicts;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -117,6 +118,17 @@ class EncryptedArchiveTest {
         }
     }
 
+    @Test
+    @ExpectedFailure(issue = "CO4", message = "virus status of an archive in a PDF stream")
+    void findsSkippedFormatsInsideAPdfStream() throws IOException {
+        try (TestProcess _ = startClamd("AlertEncrypted yes")) {
+            assertThat(scanBytes(createPdf(PLAIN_ARCHIVE_BASE64))).startsWith("Infected");
+            assertThat(scanBytes(createPdf(LZMA_ARCHIVE_BASE64)))
+                    .as("virus status of an archive in a PDF stream")
+                    .isNotEqualTo("Clean");
+        }
+    }
+
     /** The limit on the size of files stands for a full temporary directory. */
     @Test
     void failsIfClamdCannotWriteTheUnpackedFile() throws IOException {
@@ -125,6 +137,13 @@ class EncryptedArchiveTest {
             assertThat(scanBytes(createZip(new byte[100]))).isEqualTo("Clean");
             assertThatIOException().isThrownBy(() -> scanBytes(createZip(content)));
         }
+    }
+
+    private static byte[] createPdf(String streamBase64) {
+        String stream = HexFormat.of().formatHex(Base64.getMimeDecoder().decode(streamBase64)) + ">";
+        return "%%PDF-1.4\n1 0 obj\n<< /Length %d /Filter /ASCIIHexDecode >>\nstream\n%s\nendstream\nendobj\n%%%%EOF\n"
+                .formatted(stream.length(), stream)
+                .getBytes(UTF_8);
     }
 
     private static byte[] createZip(byte[]... entries) {
