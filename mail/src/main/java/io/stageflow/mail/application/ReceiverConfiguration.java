@@ -2,6 +2,7 @@ package io.stageflow.mail.application;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.net.IpRange;
@@ -65,10 +66,11 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
                 smtpSettings, nodeSettings.dataDirectory().resolve("sender-rules"));
     }
 
-    private static EdgeSettings readEdgeSettings(Settings settings) {
+    static EdgeSettings readEdgeSettings(Settings settings) {
         return new EdgeSettings(
                 settings.find("lmtp.listen", Settings::resolveListenAddress).orElse(null),
-                settings.find("smtp.relay_authserv_id", value -> value).orElse(""),
+                settings.find("smtp.relay_authserv_id", ReceiverConfiguration::parseAuthservId)
+                        .orElse(""),
                 new DnsBlocklists.Options(
                         settings.getList("smtp.blocklists", DnsBlocklists.Blocklist::parseBlocklist),
                         settings.getList("smtp.blocklist_resolvers", ReceiverConfiguration::parseResolverAddress),
@@ -80,12 +82,22 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
                 ScannerConfiguration.readScansBeforeReply(settings));
     }
 
+    private static String parseAuthservId(String value) {
+        if (!value.matches("[^\\s,;]+")) {
+            throw new IllegalArgumentException("expected one id, such as mx.example.com, which all relays write");
+        }
+        return value;
+    }
+
     /** A host name would need a resolver itself. */
     private static InetSocketAddress parseResolverAddress(String value) {
         Matcher matcher = RESOLVER_WITH_PORT.matcher(value);
-        return matcher.matches()
-                ? new InetSocketAddress(InetAddress.ofLiteral(matcher.group(1)), Integer.parseInt(matcher.group(2)))
-                : new InetSocketAddress(InetAddress.ofLiteral(value), DNS_PORT);
+        boolean hasPort = matcher.matches();
+        InetAddress address = NetUtil.createInetAddressFromIpAddressString(hasPort ? matcher.group(1) : value);
+        if (address == null) {
+            throw new IllegalArgumentException("expected an IP address with an optional port, such as 127.0.0.1:53");
+        }
+        return new InetSocketAddress(address, hasPort ? Integer.parseInt(matcher.group(2)) : DNS_PORT);
     }
 
     static Settings.ValueParser<Integer> createConnectionCountParser() {

@@ -39,6 +39,10 @@ public final class DnsBlocklists {
             if (!zone.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,188}")) {
                 throw new IllegalArgumentException("zone=%s is not a domain name".formatted(zone));
             }
+            if (zone.matches("[0-9.]+")) {
+                throw new IllegalArgumentException(
+                        "zone=%s is an address; repeat the zone for each range of answers".formatted(zone));
+            }
             IpRange range = parts.length == 2 ? IpRange.parseRange(parts[1]) : LISTING_ANSWERS;
             if (!LISTING_ANSWERS.containsAddress(range.high(), range.low())) {
                 throw new IllegalArgumentException("range=%s is not within %s".formatted(range, LISTING_ANSWERS));

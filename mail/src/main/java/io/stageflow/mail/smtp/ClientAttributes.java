@@ -35,6 +35,10 @@ record ClientAttributes(
                     .replaceAll(escape ->
                             Matcher.quoteReplacement(Character.toString(HexFormat.fromHexDigits(escape.group(1)))));
             if (UNAVAILABLE_VALUE.matcher(value).matches()) {
+                if (name.equals("ADDR") && allowedNames.equals(XCLIENT_NAMES)) {
+                    // That client would keep the address, and thus the trust, of its proxy.
+                    return null;
+                }
                 continue;
             }
             if (name.equals("HELO")) {

@@ -89,6 +89,15 @@ class TrustedRelayTest {
                 .isEqualTo(1);
     }
 
+    /** A client without an address would keep the priority of its proxy, and could send XCLIENT itself. */
+    @Test
+    void refusesAProxiedClientWithoutAnAddress() throws IOException {
+        try (TestSmtpClient proxy = openRelaySession()) {
+            proxy.sendText("XCLIENT ADDR=[UNAVAILABLE]\r\nXFORWARD ADDR=[UNAVAILABLE]\r\n")
+                    .expectCodes(501, 250);
+        }
+    }
+
     /** A bar separates the fields. A prepended result of "none" hides the message's own. */
     @ParameterizedTest
     @CsvSource({
