@@ -13,15 +13,18 @@ import io.stageflow.server.tls.Certificates;
 import io.stageflow.server.tls.HandshakeCheck;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
+import java.security.interfaces.RSAKey;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The reloadable certificate of SMTP and IMAP, from the {@code tls.*} settings. Thread-safe. */
 final class PublicCertificate {
-    private record LoadedCertificate(SslContext context, Instant expiryTime) {}
+    private record LoadedCertificate(SslContext context, X509Certificate leaf) {}
+
+    private static final int MIN_RSA_BIT_COUNT = 2048;
 
     private final HandshakeFailures failures = new HandshakeFailures();
     private final @Nullable Supplier<LoadedCertificate> certificate;
@@ -45,12 +48,22 @@ final class PublicCertificate {
         if (configured != null) {
             failures.registerMetrics(metrics);
             Certificates.registerExpiryGauge(
-                    metrics, "public", () -> configured.get().expiryTime());
+                    metrics,
+                    "public",
+                    () -> configured.get().leaf().getNotAfter().toInstant());
         }
     }
 
     private LoadedCertificate loadCertificate(Path certificateFile, Path keyFile) throws IOException {
         X509Certificate[] chain = Certificates.readCertificates(certificateFile);
+        // A start accepts such a certificate, because SMTP clients rarely verify it.
+        String defect = findDefect(chain[0]);
+        if (defect != null
+                && certificate != null
+                && findDefect(certificate.get().leaf()) == null) {
+            throw new IOException(
+                    "clients would reject the certificate in file=%s: %s".formatted(certificateFile, defect));
+        }
         SslContext context = SslContextBuilder.forServer(Certificates.readMatchingKey(keyFile, chain[0]), chain)
                 // OPENSSL would add a finalizer to each connection. A replaced context is not released, because
                 // a handshake may be starting with it.
@@ -68,7 +81,20 @@ final class PublicCertificate {
         for (String protocol : List.of(SslProtocols.TLS_v1_2, SslProtocols.TLS_v1_3)) {
             HandshakeCheck.requireHandshake(context, client, protocol, certificateFile);
         }
-        return new LoadedCertificate(
-                failures.wrapContext(context), chain[0].getNotAfter().toInstant());
+        return new LoadedCertificate(failures.wrapContext(context), chain[0]);
+    }
+
+    /** Returns why clients reject {@code leaf} whoever has issued it, or null. */
+    private static @Nullable String findDefect(X509Certificate leaf) {
+        try {
+            leaf.checkValidity();
+        } catch (CertificateException _) {
+            return "it is valid from %s to %s"
+                    .formatted(
+                            leaf.getNotBefore().toInstant(), leaf.getNotAfter().toInstant());
+        }
+        return leaf.getPublicKey() instanceof RSAKey key && key.getModulus().bitLength() < MIN_RSA_BIT_COUNT
+                ? "its RSA key has fewer than %d bits".formatted(MIN_RSA_BIT_COUNT)
+                : null;
     }
 }

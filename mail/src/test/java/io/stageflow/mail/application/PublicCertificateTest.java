@@ -35,6 +35,25 @@ class PublicCertificateTest {
     }
 
     @Test
+    void replacesNoGoodCertificateWithOneThatClientsReject() throws IOException {
+        writeCertificate("rsa:1024");
+        Settings settings = readSettings();
+        PublicCertificate certificate = new PublicCertificate(settings);
+        settings.reloadFiles();
+        writeCertificate("rsa:2048");
+        settings.reloadFiles();
+        var context = certificate.getContext();
+
+        String file = directory.resolve("certificate.pem").toString();
+        String keyFile = directory.resolve("key.pem").toString();
+        TestProcess.runCommand("openssl", "x509", "-in", file, "-signkey", keyFile, "-days", "-1", "-out", file);
+        assertThatThrownBy(settings::reloadFiles).hasMessageContaining("it is valid from");
+        writeCertificate("rsa:1024");
+        assertThatThrownBy(settings::reloadFiles).hasMessageContaining("fewer than 2048 bits");
+        assertThat(certificate.getContext()).isSameAs(context);
+    }
+
+    @Test
     void countsFailedHandshakesByCause() throws IOException {
         writeCertificate("rsa:2048");
         PublicCertificate certificate = new PublicCertificate(readSettings());
