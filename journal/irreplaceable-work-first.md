@@ -122,3 +122,64 @@ On 300 nodes, the busiest partition's index was 146 s behind at the peak, and la
 |---|---|---|
 | A leader deferred all its ranges while it refused mail, and the leader of a hot partition refuses before the others | The age was 55 s after 55 s | Its partners process them, if three in four of those have CPU. The age stays below 5 s |
 | One refused update or late poll removed a member's coverage. Results that only it had, as after two slow members, became a backlog of their full age. With two such members, the age was reported as 0 | 60 s after a refusal of 1 s | Coverage counts until two polls in a row fail |
+
+## A process that is mostly paused
+
+A node that is paused for 450 ms of every 500 was slow, but never starved: its CPU is idle during the pauses, so it seemed to have all of it. While its event loop is late, the CPU meter now sleeps in steps of 10 ms
+for 200 ms. What exceeds those sleeps and its wait for a CPU was a pause, and scales the available CPU. One long pause is over before that probe starts, and a node that runs for a third of the time stays merely slow.
+
+| Case, one run each | Result |
+|---|---|
+| Cold simulation, 50 nodes, oldest request per 10 s | 10.5; 12.8; 2.9 s before, and 10.5; 10.8; 3.3 s now. **That misses 10 s.** 300 nodes were not repeated |
+| Nine real nodes of 0.44 cores in an overload, two members of a copyset paused for 450 ms of 500 | Both starved after about 3 s, and served again 2 s after the end. The oldest message was 5.1 s at the onset, and 1-2 s afterwards. IMAP p99 was 848 ms. No control run |
+| The same at half of peak, one node paused for 2 s of every 3 | 95.7% accepted, where its own share is 89%. The oldest message was 2.9 s, IMAP p99 56 ms |
+
+## Rows that are still missed
+
+Nine nodes of 0.44 cores with data on tmpfs, single episodes of 15-20 s. "With a balancer" means that the generator avoided the starved node, as the agent check tells a balancer to. `bench` does not do that.
+
+| Case | Without a balancer | With one | What stands in the way |
+|---|---|---|---|
+| A zone down and one survivor at 10%: accepted share | 82.5%; delivery at most 3.2 s | 96.2%; 2.7 s | A sixth of the senders connect to the starved node. The others accepted everything. IMAP p99 was 837 and 611 ms |
+| A flood of one mailbox and a slow node: other legitimate mail accepted | 90.7%; oldest message 2.0 s | 97.4%; 2.4 s | A ninth goes to the starved node. The rest is probably senders without a history, who share their class with the flood's (T27) |
+
+**Unanswered attempts on starved nodes** ranged from 3% to 51% between runs, with the speed of the host and the age of the JVM. In ms/s, of a quota of 44, with 26-48% unanswered:
+
+| Event loop | Accept thread | Compilers, at `SCHED_IDLE` | Others |
+|---|---|---|---|
+| 12-17 | 10-15 | 6-12 | About 8 |
+
+Answering everyone would have taken the accept thread about 20 ms/s, so it needs the compilers' share too. They get it although they have the lowest priority; why is not established.
+Polling every 10 ms instead of 100 left 35-44% unanswered, and also never yielding to a late loop 37-48%, against 26-44%. Neither was kept. The second had a lower IMAP p99, 358-459 ms against 459-555.
+
+### `stragglers` fails since the index keeps up in an overload
+
+Healthy nodes get 1.2 times their peak. They used to absorb that by postponing the index. With [summaries](summaries.md) most of that work is done at once, so they refuse instead. They refuse spam first, which costs less than
+half of an average message, so the count of messages falls by more than the CPU that was missing. Shares of the first peak, one run each. Only the last is valid, with peaks of 3,517 and 3,823, and it failed:
+
+| Build | Nodes | Slow CPU | Short pauses | Long pause | Required | Spam among the accepted |
+|---|---|---|---|---|---|---|
+| Before summaries | 5 x 0.4 cores | 85% | 89% | 95% | 80%; 78% | 43%; 42%; 47% |
+| | 6 x 0.33 | 84% | 90% | 96% | 83%; 81% | 44%; 39%; 47% |
+| 977875be, on another machine and a disk | 5 x 0.4 | 73% | 73% | 62% | 80%; 78% | 43%; 34%; 28% |
+| A few commits later, on the first machine | 16 x 0.25 | 90% | 98% | 85% | 92% | 42%; 40%; 36% |
+
+The builds differ in much else, so that cause is likely and not isolated; `disabled_mechanisms=summaries` would show it. Untried: leaving the summary out during the first minute of an overload.
+
+Three nodes of 0.33 cores ran `surge` and `storm` for 40 s each, side by side. 977875be passed both in a valid run; the run of 38ef07e6 was invalid. In the storm, goodput fell from 1,116 to 876 a second, and the mail with a
+good history that was accepted at once from 100% to 98.3%.
+
+### The bad day on 16 quarter-core nodes
+
+| Build; machine | Peaks | Goodput in the overload | Unanswered on healthy nodes | IMAP p99, ms | Oldest, s |
+|---|---|---|---|---|---|
+| With summaries and the new priorities; Xeon | 2,936 | 2,907 | 0.04% | 561 | 5.6 |
+| Also the whole heap and overload batching; Xeon | 4,091 | 3,239 | 0 | 354 | 4.1 |
+| 977875be; EPYC | 2,563; 3,422 | 1,915 | 0 | 499.7 | 5.2 |
+
+**No run is valid**: the first two were ended before their second peak. In the last, the compilers took 12% of the first peak and 5% of the second. Its goodput was 64% of the mean peak, where a valid run needs 71%.
+
+### A halt at the onset
+
+One node halted with "No value present" 0.4 s after it became starved. Its stack was lost. By reading, `RangeScheduler` selected a range's processor twice and required the second selection to find one, although
+a partner can become suspected in between. The first selection is now the fallback. No test reproduces it.
