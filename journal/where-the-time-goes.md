@@ -231,3 +231,22 @@ The uncertainties are standard errors. Pairing on one CPU resolves about 5% in a
 
 Question, written before the runs: do longer cycles and rarer appends on *all* nodes gain, and within the limits of latency? One machine could not resolve it, and the pairs above cannot either,
 because a node's peers pay for its packets. Two runs on 36 machines, with and without `disabled_mechanisms=overload_batching`.
+
+403b78a8, one valid run each, with an overload of 2 minutes; both passed.
+
+| | With | Without |
+|---|---|---|
+| Legitimate messages/s per core | 655 | 598 |
+| Peak per core, which the switch should not affect | 537 | 510 |
+| CPU µs per message | 1,259 | 1,383 |
+| fsyncs; thread switches, per message | 0.22; 5.2 | 0.27; 5.6 |
+| p99 of acknowledgments; of IMAP, ms | 375; 276 | 334; 257 |
+
+The gain is 4% relative to each run's peak, and 10% otherwise. It stays on.
+
+## 300 nodes after the read path, summaries and batching
+
+Questions, written before the runs. The project's number is defined at this size, and no smaller cluster has its two relay hops over 1,200 partitions.
+
+1. Does `bad-day` pass on 300 nodes, and what is the ratio to b4d3e84c on the same 150 machines?
+2. Where does the time go now, and what grew between 100 and 300 nodes?
