@@ -3,6 +3,7 @@ package io.stageflow.simulation.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.core.graph.Upload;
 import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,8 +32,13 @@ class InterruptedTakeoverTest {
                 .findFirst()
                 .orElseThrow();
         StreamChangeTest.holdRequests(cluster);
-        IntStream.rangeClosed(1, REQUEST_COUNT)
-                .forEach(requestId -> cluster.sendRequest(cluster.openSession(writerId), requestId));
+        // All are admitted first, because a stage that completes nothing for seconds causes refusals.
+        List<Upload<Integer>> uploads = IntStream.range(0, REQUEST_COUNT)
+                .mapToObj(_ -> cluster.startUpload(cluster.openSession(writerId)))
+                .toList();
+        for (int index = 0; index < REQUEST_COUNT; index++) {
+            cluster.simulation.awaitResult(uploads.get(index).commit(List.of("key"), index + 1));
+        }
         cluster.machines.getMachine(writerId).kill();
         // A request that the writer has offloaded may still arrive, and is no part of a takeover.
         cluster.simulation.advanceTime(ROUND_TRIP_TIME);
