@@ -110,6 +110,10 @@ public final class LocalCluster implements AutoCloseable {
         sendSignal("STOP", nodeIds);
     }
 
+    public int getHeapMib() {
+        return options.heapMib;
+    }
+
     public long getFreeDiskBytes() {
         return directory.toFile().getUsableSpace();
     }

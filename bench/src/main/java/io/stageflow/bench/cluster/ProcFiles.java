@@ -30,6 +30,17 @@ public record ProcFiles(List<ClusterFile.Node> nodes) {
         }
     }
 
+    public double sumCpuSeconds() throws IOException {
+        long totalNanos = 0;
+        for (ClusterFile.Node node : nodes) {
+            totalNanos += ProcessHandle.of(node.pid())
+                    .flatMap(process -> process.info().totalCpuDuration())
+                    .orElseThrow(() -> new IOException("The process of nodeId=" + node.id() + " has ended"))
+                    .toNanos();
+        }
+        return totalNanos / 1e9;
+    }
+
     /** Returns the CPU time of the nodes' JIT compiler threads that are still alive. */
     public double sumCompilerSeconds() throws IOException {
         long totalNanos = 0;

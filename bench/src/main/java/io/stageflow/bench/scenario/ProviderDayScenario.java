@@ -11,7 +11,6 @@ import io.stageflow.bench.load.ProviderWorkload;
 import io.stageflow.bench.load.Traffic;
 import io.stageflow.bench.mix.InboundMix;
 import io.stageflow.bench.mix.ReaderMailboxes;
-import io.stageflow.bench.report.TimelinePoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -31,9 +30,6 @@ final class ProviderDayScenario {
 
     /** The default limit of connections on a small heap has room for these and the readers. */
     private static final int OPEN_IDLE_SESSIONS_PER_NODE = 1_000;
-
-    /** An idle session renews its login and its watch once in this time. */
-    private static final Duration IDLE_COST_DURATION = Duration.ofSeconds(30);
 
     /** The share of the mail that goes to the filled mailboxes, so that their readers find new messages. */
     private static final double READERS_MAIL_SHARE = 0.1;
@@ -60,6 +56,7 @@ final class ProviderDayScenario {
     private final double survivingCores;
     private final ReaderMailboxes mailboxes;
     private final ProviderWorkload workload;
+    private final IdleCost idleCost;
 
     /** The mailboxes of readers and idle sessions are the least used ones. */
     private final int firstIdleMailbox;
@@ -76,13 +73,15 @@ final class ProviderDayScenario {
                 * survivors.nodes().size()
                 / run.listNodeIds().size();
         idleSessionCount = OPEN_IDLE_SESSIONS_PER_NODE * survivors.nodes().size();
+        idleCost = new IdleCost(run, survivors);
+        int idleMailboxCount = Math.max(idleSessionCount, idleCost.sessionCount);
         int readerCount = run.options.readerMailboxCount;
-        firstIdleMailbox = traffic.recipients().findRarelyUsedRange(idleSessionCount + readerCount);
+        firstIdleMailbox = traffic.recipients().findRarelyUsedRange(idleMailboxCount + readerCount);
         if (run.group.getSize() > 1 || Double.isNaN(survivingCores) || readerCount < 1 || firstIdleMailbox < 0) {
             throw new IOException(
                     "provider-day needs one generator, --pin or --cgroup, and a positive --reader-mailboxes far below the number of mailboxes");
         }
-        mailboxes = new ReaderMailboxes(firstIdleMailbox + idleSessionCount, readerCount, run.options.seed);
+        mailboxes = new ReaderMailboxes(firstIdleMailbox + idleMailboxCount, readerCount, run.options.seed);
         workload = new ProviderWorkload(mailboxes);
     }
 
@@ -124,7 +123,6 @@ final class ProviderDayScenario {
 
     private void measureRate() throws IOException, InterruptedException {
         Step best = null;
-        double idleCores;
         try (IdleSessions idle = new IdleSessions(survivors, firstIdleMailbox, idleSessionCount)) {
             double rate =
                     run.options.rates.isEmpty() ? FIRST_RATE_PER_CORE * survivingCores : run.options.rates.getFirst();
@@ -146,10 +144,8 @@ final class ProviderDayScenario {
                 rate = best == null ? rate / 2 : Math.min(2 * rate, Math.sqrt(best.rate() * failedRate));
             }
             run.requireThat(idle.getFailureCount() == 0, "sessionCount=" + idle.getFailureCount() + " in IDLE failed");
-            idleCores = measureUsedCores();
         }
-        double coresPerIdleSession = Math.max(0, idleCores - measureUsedCores()) / idleSessionCount;
-        run.addFigure("cores_per_million_idle_sessions", 1e6 * coresPerIdleSession);
+        double coresPerIdleSession = idleCost.measureCoresPerSession(firstIdleMailbox);
         run.requireThat(best != null, "No rate kept the limits of provider-day");
         if (best != null) {
             reportStep(best, coresPerIdleSession);
@@ -225,12 +221,5 @@ final class ProviderDayScenario {
         generator.setFaultyNodes(zoneNodeIds);
         generator.setUnreachableNodes(zoneNodeIds);
         return generator;
-    }
-
-    private double measureUsedCores() throws IOException, InterruptedException {
-        try (LoadGenerator withoutLoad = run.createUncheckedGenerator(traffic)) {
-            run.observePhase("settling", SETTLING_DURATION, withoutLoad);
-            return run.observePhase("idle", IDLE_COST_DURATION, withoutLoad).computeMean(TimelinePoint::nodeCores);
-        }
     }
 }
