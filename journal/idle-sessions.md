@@ -30,5 +30,26 @@ The three changes were not measured separately.
 
 The profile includes the closing of all connections. With those 9,000 sessions, all three nodes together used 0.09-0.10 cores, and 0.13 just after their start with one session. A notification took 10-20 ms.
 
-**The figure of `provider-day` cannot resolve this.** Five cores per million are 0.01 cores there, and its first window follows the load, so any compilation or merge counts as the sessions'.
-It then charges that for 24,000 sessions, which took 8-10% from two of its three results. More sessions or alternating windows would settle it. A million sessions were not run.
+**That figure of `provider-day` could not resolve this.** Five cores per million were 0.01 cores there, and its first window followed the load, so any compilation or merge counted as the sessions'.
+It then charged that for 24,000 sessions, which took 8-10% from two of its three results. A million sessions were not run.
+
+## A measurement that resolves it
+
+**This is a change of method and no gain.** It applies to every build, and results from before it are not comparable with later ones.
+
+| Change | Reason |
+|---|---|
+| Three sessions per MiB of heap on each node, up to 10,000 in all | Three times the signal at 1 GiB, within the default limit of connections |
+| Seven alternating windows. Each one with sessions is compared with the mean of its neighbors | The idle cluster's CPU fell from 0.06 to 0.04-0.05 cores over these minutes, which is three times the signal |
+| The median of the three rounds | A merge or a full collection spoils one round, or lowers two if it falls between them |
+| Without the compilers' threads | Their work ends, and does not grow with the sessions |
+| 90 s with sessions, as a mean | The sessions start together, so their timers fire together. A median of seconds, or a window shorter than the keepalive period, would omit real work |
+
+| Cores per million, with 6,144 TLS sessions | Median | Range of the rounds |
+|---|---|---|
+| b4d3e84c, one run | 12.7 | 11.9 to 14.0 |
+| Now, first run | 0.5 | -0.4 to 0.5 |
+| Now, second run | 0.7 | 0.4 to 0.8 |
+
+These runs had three filled mailboxes, short steps, data on tmpfs, and both survivors on one CPU with the generator. So less work followed their load than follows a full run's, which was not repeated.
+The scatter of about 0.5 is under 1% of `provider_day_per_core` at 100 messages/s per core. The method adds six minutes to a run. Why b4d3e84c costs less here than the 31 above was not isolated.

@@ -130,6 +130,24 @@ The cold peak of quarter cores again, with all other changes of the read path, i
 
 The collapse is gone, but the 400 sessions/s that are offered still cost mail more than its half, and its delivery p99 was 33 s. The event loop had 52% of the CPU; the cost of the refused connections was not isolated.
 One run of each storm on half cores kept 99-100% of the mail. **It was slower than the earlier final run:** 5,842 of 6,000 SHA-512 clients had logged in after 40 s, against all after 31 s, and bcrypt clients
-made 56-84 logins per 10 s, against 82-120. The build, the host's load and the compilers' share (13-19%) all differed, and no control ran.
+made 56-84 logins per 10 s, against 82-120. The build, the host's load and the compilers' share (13-19%) all differed, and no control ran. [The control](#the-storms-with-a-control) shows that it was not the build.
 
 The cost ratios stay. In a profile of `provider-day`, an operation took about 0.25 ms, so four still equal a message of the `inbound` mix.
+
+## The storms with a control
+
+The suspects were the new [thread priorities](thread-priorities.md), which might starve the hashing thread, and the new rate of sessions. Both guesses were wrong.
+38ef07e6 and the current build ran side by side on three CPUs each, under one generator, and swapped CPUs after each run. Data was on tmpfs, the host was busy, and the bcrypt storm lasted 30 s.
+
+| Three runs | 38ef07e6 | Current |
+|---|---|---|
+| SHA-512: of 6,000 clients, logged in within 40 s | 5,659; 5,218; 3,646 | 5,790; 5,802; 3,746 |
+| Hashing's share of the CPU, % | 23; 22; 18 | 24; 21; 19 |
+| bcrypt: logins in 30 s | 181; 266; 114 | 200; 300; 118 |
+| Hashing's share, % | 37; 49; 26 | 40; 51; 26 |
+| Mail accepted in either storm | 97-100% | 97-100% |
+| Morning peak on warm quarter cores, two runs: sessions/s | 99; 150 | 165; 246 |
+| Mail accepted; refused | 98%, 99%; none | 91%, 91%; none |
+
+The builds differ by less than the runs do, and the current one is never behind in logins. The nodes used 93-100% of their quota, and the optimizing compiler had 11-23% in the storms, because it has the same nice value as hashing.
+So a storm on young nodes measures the host and the compiler. In the morning peak, mail that was neither accepted nor refused was not offered in time; the generator shared a CPU with the readers' clients, and the cause was not isolated.
