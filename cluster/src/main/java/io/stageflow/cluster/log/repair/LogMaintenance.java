@@ -13,6 +13,7 @@ import io.stageflow.cluster.log.proto.ListRequest;
 import io.stageflow.cluster.log.proto.ListResponse;
 import io.stageflow.cluster.log.proto.ReadRequest;
 import io.stageflow.cluster.log.proto.RecordReleases;
+import io.stageflow.cluster.log.read.CopyFinder;
 import io.stageflow.cluster.log.read.ReplicaSelector;
 import io.stageflow.cluster.log.reclaim.LogCompactor;
 import io.stageflow.cluster.log.store.LogContext;
@@ -69,6 +70,7 @@ public final class LogMaintenance {
 
     private final LogContext context;
     private final ReplicaSelector selector;
+    private final CopyFinder copyFinder;
     private final LogCompactor compactor;
     private final PairVerifier pairVerifier;
     final RepairProgress progress;
@@ -79,10 +81,12 @@ public final class LogMaintenance {
     private long repairedBytes;
     private long corruptBatchCount;
 
-    public LogMaintenance(LogContext context, ReplicaSelector selector, MemberExclusions exclusions) {
+    public LogMaintenance(
+            LogContext context, ReplicaSelector selector, CopyFinder copyFinder, MemberExclusions exclusions) {
         this.exclusions = exclusions;
         this.context = context;
         this.selector = selector;
+        this.copyFinder = copyFinder;
         this.progress = new RepairProgress(context);
         context.store().setCorruptionListener(this::replaceCorruptBatch);
         context.store().setWriteFailureListener(this::requestRepair);
@@ -265,12 +269,22 @@ public final class LogMaintenance {
                         (location, sizeBytes) -> context.store()
                                 .reader
                                 .readRawRecord(location)
-                                .thenApply(record -> record.length == sizeBytes ? record : new byte[sizeBytes])
+                                .thenCompose(record -> record.length == sizeBytes
+                                        ? CompletableFuture.completedFuture(record)
+                                        : readOtherCopyOrZeros(location, sizeBytes))
                                 .exceptionally(_ -> NO_BYTES),
                         this::appendBatchIfChanged)
                 .exceptionallyCompose(failure -> lacksReadableCopy(failure)
                         ? CompletableFuture.completedFuture(null)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** A record whose append to this pair failed is intact on the pair to which its writer or a takeover copied it. */
+    private CompletableFuture<byte[]> readOtherCopyOrZeros(RecordLocation location, int sizeBytes) {
+        return copyFinder
+                .readAnyCopy(List.of(location), Priority.REPAIR)
+                .thenApply(copy -> copy.record().length == sizeBytes ? copy.record() : new byte[sizeBytes])
+                .exceptionally(_ -> new byte[sizeBytes]);
     }
 
     /** Another copy of the same corrupt bytes would mark its segment as damaged, which starts the next pass. */

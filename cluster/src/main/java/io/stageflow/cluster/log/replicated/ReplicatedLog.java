@@ -115,7 +115,7 @@ public final class ReplicatedLog implements MessageLog {
         opener = new StreamOpener(context);
         scanner = new StreamScanner(context, selector, appender, opener, releases);
         exclusions = new MemberExclusions(context, isDemoted);
-        maintenance = new LogMaintenance(context, selector, exclusions);
+        maintenance = new LogMaintenance(context, selector, copyFinder, exclusions);
     }
 
     public void start() {
