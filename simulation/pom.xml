@@ -15,6 +15,12 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <version>1.6.8</version>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
       <groupId>io.stageflow</groupId>
       <artifactId>stageflow-test-support</artifactId>
       <version>${project.version}</version>
@@ -29,6 +35,9 @@
         <configuration>
           <!-- These tests use virtual time, and no ports. -->
           <forkCount>0.5C</forkCount>
+          <systemPropertyVariables>
+            <logback.configurationFile>io/stageflow/simulation/logback.xml</logback.configurationFile>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>

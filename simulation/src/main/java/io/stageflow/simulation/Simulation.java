@@ -19,6 +19,9 @@ public final class Simulation {
         }
     }
 
+    /** Bound while events run. */
+    static final ScopedValue<Simulation> RUNNING = ScopedValue.newInstance();
+
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
     private final long seed;
@@ -109,6 +112,10 @@ public final class Simulation {
     }
 
     private boolean runEvents(BooleanSupplier condition, long deadlineNanos) {
+        return ScopedValue.where(RUNNING, this).call(() -> runEventsUntil(condition, deadlineNanos));
+    }
+
+    private boolean runEventsUntil(BooleanSupplier condition, long deadlineNanos) {
         consumedNanos = 0;
         while (true) {
             throwIfFailed();
