@@ -25,10 +25,14 @@ Both were in copied writes, and both are fixed. No history showed either.
 | Loaded followers adopted a leader's first wrong result. All three checksums then agreed, so nothing was reported | By reading: the checksum chain rejects only a leader that diverged earlier, and the existing test diverged before it loaded the nodes | Only writes that the other follower has confirmed are copied. `leaderThatDivergesUnderLoadIsOutvoted` |
 | The leader held the receiver's commit index below a committed membership entry, so that follower saw two uncommitted ones | One of 500 simulated runs ended with two replicas that never applied again | cba4a45a. `wipedMemberAppliesItsDemotionAndPromotion` |
 
-**The membership entries.** MicroRaft supports one uncommitted entry of this kind. With assertions, it throws, logs the exception and continues, and the simulation has no log backend.
+**The membership entries.** MicroRaft supports one uncommitted entry of this kind. With assertions, it throws, logs the exception and continues, and the simulation had no log backend.
 In 24 runs that each killed or wiped a loaded member three times, it threw 1,380 times, and 9 runs ended with a stuck replica. With the fix, both counts were 0.
 The effect without assertions was not measured; the follower can keep outdated voters until the commit. A first test with six kills and no wipe passed without the fix.
-The simulation still does not fail on an exception that MicroRaft logs, and it should.
+
+**Logged exceptions.** `RaftExceptionFilter` now fails the simulation module's tests and `bin/simulate` on an exception that MicroRaft logs as an error. The mail module's simulations lack it.
+The first version also took warnings, and failed over 100 tests: a leader that steps down logs its pending operations with an exception.
+The second threw from the logger and passed every test, but missed all 273 exceptions with cba4a45a reverted, because the RPC handler's future caught them.
+The third reports to the running `Simulation`, and fails both cases of that test at the first exception. Without the filter, one of them had returned a stale query result, so the reverted defect was not only one of liveness.
 
 ## Histories
 
@@ -52,7 +56,31 @@ No node logged a corrupt batch unless a segment had been truncated or deleted on
 
 Three restarts waited for the absent member, as documented: two came before the last group's demotion, and one before the upgrade had enabled demotion.
 With a full disk, some groups had still not demoted the member 6 s after its first failed write.
-After a truncation, the intact partner also reported one batch as corrupt at each start. No accepted mail was missing, and the cause was not traced.
+After a truncation, the intact partner also reported one batch as corrupt at each start. No accepted mail was missing.
+
+### The corrupt batch on an intact disk
+
+The guess was the padding of direct writes. It was wrong: no sample of the CPU utilization had exceeded 0.75, and the simulation, which has no padding, shows the same.
+
+A writer had stored a record for a pair whose other member had just died, and the record was then copied to another pair. The first copy stayed in the index when the writer's segment was truncated.
+The returning partner found it in the listing, got no intact bytes from its pair, and stored zeros, as b4d3e84c does. Both nodes then reported it in each scrubbing round, which raises a critical alert.
+
+Repair now asks the other pairs before it stores zeros. `UnpairedRecordRepairTest` failed without that. The cost is one request to every node for each record that a node lacks and its pair cannot supply; it was not measured after a large double loss.
+In the two histories that had shown the symptom, the intact partners' lines about corruption fell from 14 and 8 to 0. Repair still logs "Cannot repair a record" before it finds the other copy.
+If no other pair can supply the record, the zeros remain (ZR1). That is by reading: three attempts with an unacknowledged record did not reproduce it.
+
+### Repetition after the last fixes
+
+The schedules, seeds and loads are the earlier ones, on five CPUs for two clusters. None had single writers. All passed, with no state mismatch.
+
+| Faults | Accepted on 97c636c5 | With the repair from another pair |
+|---|---|---|
+| Random outages with old and empty disks | 20,201 | 26,682 |
+| Raft members | 23,096 | |
+| Power losses | 9,028 | 11,941 |
+| A rolling upgrade | 17,852 | |
+| Half a segment, no `state/`, no `log/` | | 14,136 |
+| No `log/` while a replacement is due | | 9,218 |
 
 ## Simulation
 
@@ -83,3 +111,14 @@ The driver found the planted `trust-witness-for-records` in 4 of 100 runs, and m
 | `FailedCommandTest` | Most cases stay at stage version 3; `PartialMoveTest` has those of version 4. A reader may now see one later copy |
 | `AcceptPauseTest`, `FollowerBudgetTest`, and the case of `isNeededForMajority` in `OverloadTest` | Deleted with their mechanisms. `cpuStarvedNodesGetOnlyRaftWorkUntilTheyRecover` and the starved cases of `RaftFaultTest` cover the replacement |
 | The case of a late partition in `OverloadTest` | Replaced in `SlowCopysetTest`: every priority is refused after 2 s instead of 7 s, and a slow partition prefers by priority |
+
+## Review of the checker's options
+
+A second tester read 0cd50b9f. Without `--replay-time` and `--drained-nodes`, the checker is as strict as before: `permanent_refusal` only moved.
+
+| Change | Judgment |
+|---|---|
+| `--replayed-mailboxes` | As strict. A listed mailbox must have the exact gap and any other must not, so a wrong list fails a history and cannot excuse one |
+| A restore after `--replay-time` | As strict: one exact numbering, which the guarantees document, replaces another |
+| A restore that the replay interrupts | Weaker, also without the new options, although the commit message denies that. Each folder may have either numbering as a whole. A client cannot tell which is due, as for imports (T9) |
+| `--drained-nodes` | Weaker than necessary: it has no time, so a listed node may answer an import with "has no slots" even before its drain. No recorded history has used it |
