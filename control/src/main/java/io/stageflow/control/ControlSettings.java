@@ -137,6 +137,9 @@ public final class ControlSettings {
     /** The change of the offload level per heartbeat interval and unit of that excess. journal/load-balancing.md. */
     public static final double OFFLOAD_GAIN = 0.2;
 
+    /** A node that has just started needs this multiple of a warm one's time for a request. journal/zone-outage.md. */
+    public static final double COLD_SLOWDOWN = 4;
+
     // Retries.
 
     /** Appends, reads and stage batches, for which a client waits. journal/retries.md. */

@@ -22,7 +22,9 @@ final class HealthExchange implements Membership.HeartbeatExtension {
     private final Map<Integer, Long> clockOffsetNanos = new HashMap<>();
 
     private final Map<Integer, Float> availableCoresByPartnerId = new HashMap<>();
+    private final Map<Integer, Float> coldnessByPartnerId = new HashMap<>();
     private Map<Integer, Integer> slowNodeLifetimes = Map.of();
+    private double coldness;
 
     HealthExchange(NodeEnvironment environment, PeerHealth health) {
         health.setStarvationDetector(environment.getLoadMonitor().starvation);
@@ -77,10 +79,22 @@ final class HealthExchange implements Membership.HeartbeatExtension {
                 : coresPerWeight[coresPerWeight.length / 2]
                         * map.getNode(environment.getNodeId()).weight();
         LoadMonitor monitor = environment.getLoadMonitor();
+        updateColdness(monitor, partnerIds);
         HealthReport report = health.updateLocalReport(monitor.getLoad());
         monitor.setRoundTrip(report.networkDelayNanos());
         monitor.starvation.recordTick(getNanoTime(), report.cpuDelayNanos(), expectedCores);
         slowNodeLifetimes = health.slowNodes.listLifetimes();
+    }
+
+    private void updateColdness(LoadMonitor monitor, List<Integer> partnerIds) {
+        coldness = monitor.measureColdness();
+        coldnessByPartnerId.keySet().retainAll(partnerIds);
+        double minColdness = coldnessByPartnerId.entrySet().stream()
+                .filter(entry -> !health.isSuspected(entry.getKey()))
+                .mapToDouble(Map.Entry::getValue)
+                .reduce(coldness, Math::min);
+        monitor.setRelativeColdness(coldness - minColdness);
+        health.setRelativeColdness(coldness - minColdness);
     }
 
     @Override
@@ -97,6 +111,7 @@ final class HealthExchange implements Membership.HeartbeatExtension {
                 .setAvailableCores(
                         (float) environment.getLoadMonitor().starvation.getAvailableCores())
                 .setIsStarved(environment.getLoadMonitor().isStarved())
+                .setColdness((float) coldness)
                 .setSendTimeNanos(nowNanos);
         if (!health.isSlow(partnerNodeId)) {
             payload.putAllSlowNodeLifetimeMillis(slowNodeLifetimes);
@@ -119,6 +134,7 @@ final class HealthExchange implements Membership.HeartbeatExtension {
         health.recordStarvation(partnerNodeId, payload.getIsStarved());
         health.slowNodes.mergeLifetimes(payload.getSlowNodeLifetimeMillisMap());
         availableCoresByPartnerId.put(partnerNodeId, payload.getAvailableCores());
+        coldnessByPartnerId.put(partnerNodeId, payload.getColdness());
         if (payload.hasEchoTimeNanos()) {
             health.recordLatency(partnerNodeId, Resource.HEARTBEAT, (double) (nowNanos - payload.getEchoTimeNanos()));
         }

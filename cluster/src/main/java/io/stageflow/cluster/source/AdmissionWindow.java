@@ -183,6 +183,7 @@ final class AdmissionWindow {
                 Math.min(timerDelayNanos, previousDelayNanos) / ControlSettings.LOAD_TICK_NANOS, 1, MAX_TICK_WEIGHT);
         previousDelayNanos = timerDelayNanos;
         controller.setRoundTrip(monitor.getRoundTripNanos());
+        controller.setSlowdown(LoadMonitor.computeSlowdown(monitor.getRelativeColdness()));
         controller.setCommittedCount(slotCount.get());
         controller.setAppendInterval(monitor.getAppendInterval().toNanos());
         for (int tick = 0; tick < tickCount; tick++) {

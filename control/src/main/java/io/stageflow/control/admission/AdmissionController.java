@@ -68,6 +68,7 @@ public final class AdmissionController {
     private double unexplainedNanos;
     private double maxNetworkNanos = MAX_NETWORK_DELAY_NANOS;
     private long appendIntervalNanos = APPEND_INTERVAL.toNanos();
+    private double slowdown = 1;
     private double storeSumNanos;
     private double latencySumNanos;
     private double completionCount;
@@ -123,6 +124,14 @@ public final class AdmissionController {
         isStartingSlowly = true;
         idleSize = MIN_WINDOW_SIZE;
         windowSize = MIN_WINDOW_SIZE;
+    }
+
+    /**
+     * Sets the factor by which uncompiled code delays a request, and extends the target by it. A smaller window would
+     * not remove that delay, and would prolong it, because the JIT compiler selects methods by their calls.
+     */
+    public void setSlowdown(double slowdown) {
+        this.slowdown = slowdown;
     }
 
     /** Sets the requests in flight whose body is complete. The others may never complete. */
@@ -190,7 +199,7 @@ public final class AdmissionController {
                 / 4
                 * (storeSumNanos / (completionCount + 1) - (double) queueDelayNanos - unexplainedNanos);
         double networkNanos = Math.clamp(unexplainedNanos, 0, maxNetworkNanos);
-        double queueNanos = TARGET_LATENCY_NANOS * (1 + Math.min(1, baseCutoff) / 2)
+        double queueNanos = TARGET_LATENCY_NANOS * (slowdown + Math.min(1, baseCutoff) / 2)
                 + Math.min(networkNanos, 2.0 * TARGET_LATENCY_NANOS);
         // Halving the queue leaves a deferred stage all the CPU that it can use. A shorter one would leave it idle.
         return queueNanos * Math.max(0.5, 1 - DEFERRED_PRESSURE_GAIN * deferredPressure)

@@ -12,6 +12,7 @@ import io.stageflow.control.ControlSettings;
 import io.stageflow.control.batch.CyclePolicy;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 
 /** Publishes one {@link NodeLoad} per tick. Owned by the event loop, except where noted. */
 public final class LoadMonitor {
@@ -35,6 +36,8 @@ public final class LoadMonitor {
     private boolean areCyclesEnabled = true;
     private double availableCores = Double.POSITIVE_INFINITY;
     private double sustainedDelayNanos;
+    private DoubleSupplier coldness = () -> 0;
+    private double relativeColdness;
 
     /** Thread-safe. */
     public NodeLoad getLoad() {
@@ -63,6 +66,29 @@ public final class LoadMonitor {
     /** Whether the node does only the work that no other node can do. Thread-safe. */
     public boolean isStarved() {
         return starvation.isStarved();
+    }
+
+    /** {@code coldness} falls from 1 to 0 while the JIT compiler catches up after a start. */
+    public void setColdnessSource(DoubleSupplier coldness) {
+        this.coldness = coldness;
+    }
+
+    public double measureColdness() {
+        return coldness.getAsDouble();
+    }
+
+    /** Returns how much colder this node is than its warmest live partner. It is 0 if all have started together. */
+    public double getRelativeColdness() {
+        return relativeColdness;
+    }
+
+    public void setRelativeColdness(double relativeColdness) {
+        this.relativeColdness = relativeColdness;
+    }
+
+    /** Returns the expected time of a request on a node with {@code coldness}, divided by that on a warm node. */
+    public static double computeSlowdown(double coldness) {
+        return 1 + (ControlSettings.COLD_SLOWDOWN - 1) * coldness;
     }
 
     public void setCyclesEnabled(boolean areCyclesEnabled) {

@@ -60,6 +60,7 @@ public final class PeerHealth {
     private HealthReport localReport = HealthReport.UNKNOWN;
     private long lastLongStallNanos;
     private boolean isLocalCpuOverloaded;
+    private double relativeColdness;
     private double minLoadedUtilization = MIN_CYCLE_UTILIZATION;
 
     /** The reports of the live partners. A node that has lost them all still compares itself with the last ones. */
@@ -81,6 +82,11 @@ public final class PeerHealth {
 
     public void setStarvationDetector(StarvationDetector starvation) {
         this.starvation = starvation;
+    }
+
+    /** See {@link io.stageflow.control.load.LoadMonitor#getRelativeColdness}. */
+    public void setRelativeColdness(double relativeColdness) {
+        this.relativeColdness = relativeColdness;
     }
 
     public void recordLatency(int nodeId, Resource resource, double latencyNanos) {
@@ -309,7 +315,7 @@ public final class PeerHealth {
                 .mapToDouble(HealthReport::cpuUtilization)
                 .average()
                 .orElse(1);
-        double offloadLevel = offload.updateLevel(load.cpuUtilization(), partnerUtilization);
+        double offloadLevel = offload.updateLevel(load.cpuUtilization(), partnerUtilization, relativeColdness);
         // One saturated thread overloads a node with many cores at a low utilization.
         boolean isOverloadedAlone = isOverloaded.getAsBoolean() && partnerUtilization < MIN_OFFLOAD_UTILIZATION;
         // After one pause, the mean delay falls by a third per tick. Those ticks are no new evidence.

@@ -82,6 +82,10 @@ public final class NodeProcess {
             cpuMeter.start(environment);
             return node;
         });
+        WarmUp warmUp = new WarmUp(System::nanoTime, ProcessMetrics::getCpuSeconds, startedNode::isAccepting);
+        environment
+                .getEventLoop()
+                .execute(() -> environment.getLoadMonitor().setColdnessSource(warmUp::measureColdness));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> announceStop(startedNode), "announce-stop"));
         NodeOperations operations = environment.callOnEventLoop(() -> new NodeOperations(
                 environment.getNodeId(),
@@ -119,7 +123,6 @@ public final class NodeProcess {
                 .getMetrics()
                 .registerGauge("admin_port", "The port of this node's admin API and dashboard", () -> adminPort);
         if (nodeSettings.agentCheckAddress() != null) {
-            WarmUp warmUp = new WarmUp(System::nanoTime, ProcessMetrics::getCpuSeconds);
             AgentCheckServer.start(
                     nodeSettings.agentCheckAddress(),
                     () -> startedNode.isAccepting() ? warmUp.scaleWeight(application.getWeightPercent()) : 0);

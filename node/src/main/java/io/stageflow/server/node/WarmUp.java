@@ -1,16 +1,17 @@
 package io.stageflow.server.node;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lowers the load balancer's weight of a node that has just started. Until the JIT compiler has caught up, the node has
- * a fraction of its capacity, and would refuse mail that the warm nodes can take. Used by one thread.
+ * Estimates how cold a node is after its start. Until the JIT compiler has caught up, the node has a fraction of its
+ * capacity, and would refuse mail that the warm nodes can take. Thread-safe.
  *
- * <p>Compilation follows the work done, so the weight rises with the CPU time since the node began to accept requests.
- * An almost idle node gets its full weight by the clock instead.
+ * <p>Compilation follows the work done, so the coldness falls with the CPU time since the node began to accept
+ * requests. An almost idle node becomes warm by the clock instead.
  */
 final class WarmUp {
     private static final double MIN_SHARE = 0.05;
@@ -21,21 +22,31 @@ final class WarmUp {
 
     private final LongSupplier nanoTime;
     private final DoubleSupplier cpuSeconds;
+    private final BooleanSupplier isAccepting;
     private @Nullable Start start;
+    private double progress;
 
-    WarmUp(LongSupplier nanoTime, DoubleSupplier cpuSeconds) {
+    WarmUp(LongSupplier nanoTime, DoubleSupplier cpuSeconds, BooleanSupplier isAccepting) {
+        this.isAccepting = isAccepting;
         this.nanoTime = nanoTime;
         this.cpuSeconds = cpuSeconds;
     }
 
-    /** The first call begins the warm-up. */
-    int scaleWeight(int weightPercent) {
-        if (start == null) {
+    /** Returns a value that falls from 1 to 0, beginning with the first call while the node accepts requests. */
+    synchronized double measureColdness() {
+        if (start == null && isAccepting.getAsBoolean()) {
             start = new Start(nanoTime.getAsLong(), cpuSeconds.getAsDouble());
         }
-        double progress = Math.max(
-                (cpuSeconds.getAsDouble() - start.cpuSeconds()) / WARM_CPU_SECONDS,
-                (double) (nanoTime.getAsLong() - start.nanos()) / MAX_DURATION.toNanos());
-        return (int) Math.round(weightPercent * Math.clamp(progress, MIN_SHARE, 1));
+        if (start != null && progress < 1) {
+            progress = Math.max(
+                    (cpuSeconds.getAsDouble() - start.cpuSeconds()) / WARM_CPU_SECONDS,
+                    (double) (nanoTime.getAsLong() - start.nanos()) / MAX_DURATION.toNanos());
+        }
+        return Math.max(0, 1 - progress);
+    }
+
+    /** Returns the load balancer's weight. */
+    int scaleWeight(int weightPercent) {
+        return (int) Math.round(weightPercent * Math.max(MIN_SHARE, 1 - measureColdness()));
     }
 }

@@ -8,7 +8,21 @@ import org.junit.jupiter.api.Test;
 class WarmUpTest {
     private long nanos = Duration.ofHours(1).toNanos();
     private double cpuSeconds = 100;
-    private final WarmUp warmUp = new WarmUp(() -> nanos, () -> cpuSeconds);
+    private boolean isAccepting = true;
+    private final WarmUp warmUp = new WarmUp(() -> nanos, () -> cpuSeconds, () -> isAccepting);
+
+    @Test
+    void staysColdUntilTheNodeFirstAcceptsRequests() {
+        isAccepting = false;
+        warmUp.measureColdness();
+        cpuSeconds += 100;
+        assertThat(warmUp.measureColdness()).isEqualTo(1);
+        isAccepting = true;
+        warmUp.measureColdness();
+        isAccepting = false;
+        cpuSeconds += 22.5;
+        assertThat(warmUp.measureColdness()).isEqualTo(0.5);
+    }
 
     @Test
     void raisesTheWeightWithTheCpuTimeSinceTheFirstCheck() {
