@@ -141,6 +141,14 @@ final class LoadFixture {
                 .sum();
     }
 
+    int countLedGroups(int nodeId) {
+        return (int) cluster.getMachine(nodeId).getProcess().getMetrics().listMetrics().stream()
+                .filter(metric ->
+                        metric.name().equals("raft_replicas") && metric.labels().contains("leader"))
+                .mapToDouble(metric -> metric.supplier().getAsDouble())
+                .sum();
+    }
+
     private void submitRequest(Source<Integer> source, String key, int requestId) {
         period.offeredCounts.merge(key, 1, Integer::sum);
         if (source.checkKey(key, keyPriority.applyAsDouble(key)) == null

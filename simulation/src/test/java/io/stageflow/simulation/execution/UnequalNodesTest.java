@@ -33,13 +33,14 @@ class UnequalNodesTest {
         // Equal utilization needs a sixth of the items to move.
         assertThat((fixture.cluster.sumMetric("stage_remote_items") - remoteCount) / (10 * rate))
                 .isBetween(0.13, 0.2);
-        assertThat(countLedGroups(1) + countLedGroups(3))
+        assertThat(fixture.countLedGroups(1) + fixture.countLedGroups(3))
                 .as("only the map group stays")
                 .isLessThanOrEqualTo(1);
 
         fixture.runLoad(rate / 20, 40);
         assertThat(fixture.cluster.sumMetric("node_offload_level")).isZero();
-        assertThat(IntStream.range(0, CLUSTER_SIZE).map(this::countLedGroups)).containsExactlyInAnyOrder(3, 3, 3, 4);
+        assertThat(IntStream.range(0, CLUSTER_SIZE).map(fixture::countLedGroups))
+                .containsExactlyInAnyOrder(3, 3, 3, 4);
     }
 
     @Test
@@ -52,13 +53,5 @@ class UnequalNodesTest {
         }
 
         assertThat(fixture.cluster.sumMetric("raft_leadership_transfers")).isEqualTo(transferCount);
-    }
-
-    private int countLedGroups(int nodeId) {
-        return (int) fixture.cluster.getMachine(nodeId).getProcess().getMetrics().listMetrics().stream()
-                .filter(metric ->
-                        metric.name().equals("raft_replicas") && metric.labels().contains("leader"))
-                .mapToDouble(metric -> metric.supplier().getAsDouble())
-                .sum();
     }
 }
