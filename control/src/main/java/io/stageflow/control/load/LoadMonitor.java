@@ -36,7 +36,7 @@ public final class LoadMonitor {
     private boolean areCyclesEnabled = true;
     private double availableCores = Double.POSITIVE_INFINITY;
     private double sustainedDelayNanos;
-    private DoubleSupplier coldness = () -> 0;
+    private volatile DoubleSupplier coldness = () -> 0;
     private double relativeColdness;
 
     /** Thread-safe. */
@@ -68,11 +68,12 @@ public final class LoadMonitor {
         return starvation.isStarved();
     }
 
-    /** {@code coldness} falls from 1 to 0 while the JIT compiler catches up after a start. */
+    /** {@code coldness} falls from 1 to 0 while the JIT compiler catches up after a start. Thread-safe. */
     public void setColdnessSource(DoubleSupplier coldness) {
         this.coldness = coldness;
     }
 
+    /** Thread-safe. */
     public double measureColdness() {
         return coldness.getAsDouble();
     }

@@ -132,6 +132,8 @@ final class CpuMeter {
             }
             if (isSampleDue && !isStarved) {
                 NiceValues.raiseNewThreads(lastThreads);
+                NiceValues.updateCompilerThreads(
+                        lastThreads, environment.getLoadMonitor().measureColdness() > 0);
                 priorities.updateBatchThreads(lastThreads);
             }
             if (hasChanged) {

@@ -24,11 +24,15 @@ public final class NiceValues {
      */
     static final int CLIENT_NICE_VALUE = -8;
 
+    /** Set in bin/node.options. */
+    static final int COMPILER_NICE_VALUE = 4;
+
     /** The last is the garbage collector's. During a pause, it competes with the compilers and with native code. */
     private static final Pattern FIRST_THREADS = Pattern.compile("^(event-loop|cpu-meter|VM Thread)");
 
     private static final Pattern CLIENT_THREADS =
             Pattern.compile("-accept|-query|^(ForkJoinPool-|front-end|transport|partition|raft-wal|log-read)");
+    private static final Pattern COMPILER_THREADS = Pattern.compile("^C[12] Compiler");
     private static final int PRIO_PROCESS = 0;
     private static final int CALLING_THREAD_ID = 0;
     private static final NiceSetter SETTER = MethodHandleProxies.asInterfaceInstance(
@@ -60,6 +64,19 @@ public final class NiceValues {
     /** Gives the calling thread the event loop's priority, and returns whether the process may. */
     static boolean raiseCurrentThread() {
         return SETTER.setNiceValue(PRIO_PROCESS, CALLING_THREAD_ID, EVENT_LOOP_NICE_VALUE) == 0;
+    }
+
+    /**
+     * Raises the JIT compilers of a cold node, and restores them afterwards. Beside a saturated event loop they would
+     * get 2% of a CPU each, so the node would stay slow and saturated for minutes. See journal/zone-outage.md.
+     */
+    static void updateCompilerThreads(Map<Integer, ThreadStatus> threadsById, boolean isCold) {
+        threadsById.forEach((threadId, status) -> {
+            if ((status.niceValue() == CLIENT_NICE_VALUE) != isCold
+                    && COMPILER_THREADS.matcher(status.name()).find()) {
+                SETTER.setNiceValue(PRIO_PROCESS, threadId, isCold ? CLIENT_NICE_VALUE : COMPILER_NICE_VALUE);
+            }
+        });
     }
 
     /**

@@ -83,9 +83,7 @@ public final class NodeProcess {
             return node;
         });
         WarmUp warmUp = new WarmUp(System::nanoTime, ProcessMetrics::getCpuSeconds, startedNode::isAccepting);
-        environment
-                .getEventLoop()
-                .execute(() -> environment.getLoadMonitor().setColdnessSource(warmUp::measureColdness));
+        environment.getLoadMonitor().setColdnessSource(warmUp::measureColdness);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> announceStop(startedNode), "announce-stop"));
         NodeOperations operations = environment.callOnEventLoop(() -> new NodeOperations(
                 environment.getNodeId(),
