@@ -36,6 +36,34 @@ run in its last phase, before the read-back. The survivors used all of their CPU
 | The next 40 s | **87%** | 99% |
 | The zone's nodes start one by one: successive 30 s | 84%, **74%**, 82%, 93%, 93% | No less than during the outage |
 
-b4d3e84c accepted 66% after the crash and 58% at the return, under another harness. The generator has no load balancer, so the restarted node gets a sixth of the clients while it is cold. The 13% that were refused fit that,
-but refusals were not counted by node. The cause of the dip at the return was not examined; the saturated survivors then also serve the returning nodes' catch-up.
-A cold node's share of leadership, appends and stage batches still follows only its measured load.
+b4d3e84c accepted 66% after the crash and 58% at the return, under another harness.
+
+## Which node refuses
+
+The later runs sampled each node's refusals and threads every 5 s. Each row is one run, with data on tmpfs except in row 2. A timeout ended all but those of row 2 before their read-back.
+
+| Nodes | Build | Peak | Zone down | After the crash | The zone returns |
+|---|---|---|---|---|---|
+| 3 with a quota of 0.75 cores, on three CPUs with the generator | Before | 2,417/s | 97.8% | 99.3% | 94.0% |
+| 3 pinned to a core each, on a contended host, twice per build | Before; with offloading | 3,200/s, assumed and too high | 82, 93%; 84, 82% | 41, 41%; 39, 44% | 49, 47%; 49, 45% |
+| 9 pinned to a core each, on that host | With offloading | 5,955/s | 99.65% | **94.4%** | 100% |
+| 9 pinned, side by side on a quiet host | Before | 5,955/s, assumed | 100% | 100% | Not reached |
+| The same | With offloading and raised compilers | The same | 100% | 99.99% | Not reached |
+
+In row 3, the restarted node caused 7,674 of the 7,762 counted refusals after the crash, nearly all as 421 at connect. It already led no group and scored nothing, so no work was left to move.
+**Its two JIT compilers got 2% of the core each**, beside the event loop at nice -12 and the IMAP sessions at -8. It therefore stayed slow, and thus saturated: it admitted 50 of 500 messages/s
+after 30 s, and all of them only after 85 s. In row 2, most restarted nodes never recovered. A CPU quota hides this, because priorities rank only threads that share a CPU.
+
+| Change while a node is cold | Gain by itself |
+|---|---|
+| The compilers get nice -8 | In rows 4 and 5, they had 38% and 41% of the core in the first two samples of 10 s, instead of 11% and 13%. The event loop fell to a warm node's cost, under 40% of the core, 20 s sooner. The unjudged crash phase accepted 82.2% instead of 80.9% |
+| The offload level starts at 2, and falls no faster than the coldness | None in accepted mail, in row 2 or in the simulation. The level is 2 from the start instead of after 15 to 20 s |
+| The admission target is up to four times as long | Not separated from the previous row |
+
+The last two apply only while a partner is warmer, so a cluster that starts as a whole keeps its balance. Raised compilers apply to it too; their cost for IMAP in a cold storm is not measured.
+
+The quiet host's true peak was probably higher than the assumed one, so rows 4 and 5 had spare CPU, and do not show that row 3 is fixed. That needs a full run of both builds with a measured peak.
+The simulation does not show the miss, because its nodes have no compiler, and all work of its load can move.
+
+In row 1, the warm survivors refused in bursts of a few seconds, during RocksDB compactions, which share the quota. The returning node refused most mail for the first 15 s after it was ready.
+Not tried: exercising SMTP and TLS before a node reports that it is ready, and passing a cold node's connections to a warm one.

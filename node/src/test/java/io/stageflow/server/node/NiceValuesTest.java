@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -27,6 +28,23 @@ class NiceValuesTest {
         });
 
         assertThat(niceValue).isEqualTo(expectedNiceValue);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"C1 CompilerThread0,-8,4", "C2 CompilerThread0,-8,4", "worker,0,0"})
+    void raisesTheCompilersWhileTheNodeIsCold(String threadName, int coldNiceValue, int warmNiceValue)
+            throws Exception {
+        assumeTrue(ThreadStatus.readStatus(THREAD_DIRECTORY).niceValue() == 0, "The tests run with a nice value");
+        assumeTrue(callOnThread("probe", NiceValues::raiseCurrentThread), "RLIMIT_NICE is below 32");
+
+        assertThat(callOnThread(threadName, () -> List.of(updateCurrentThread(true), updateCurrentThread(false))))
+                .containsExactly(coldNiceValue, warmNiceValue);
+    }
+
+    private static int updateCurrentThread(boolean isCold) throws Exception {
+        NiceValues.updateCompilerThreads(
+                Map.of(ThreadStatus.readCurrentThreadId(), ThreadStatus.readStatus(THREAD_DIRECTORY)), isCold);
+        return ThreadStatus.readStatus(THREAD_DIRECTORY).niceValue();
     }
 
     private static <T> T callOnThread(String name, Callable<T> task) throws Exception {

@@ -24,11 +24,9 @@ class WarmUpOffloadTest {
     @Test
     void coldNodeLeavesItsWorkToWarmPartnersAndTakesItBackGradually() {
         restartColdNode();
-        LoadFixture.Period p = fixture.runLoad(HALF_OF_PEAK, 10);
-        System.out.println("SHARE " + p.getAdmittedShare(_ -> true) + " "
-                + LoadFixture.computePercentile(p.acknowledgmentMillis, .99) + " "
-                + LoadFixture.computePercentile(p.deliveryMillis, .99));
-        assertThat(p.getAdmittedShare(_ -> true)).isGreaterThan(0.99);
+        assertThat(getOffloadLevel()).as("before its clients return").isEqualTo(2);
+        assertThat(fixture.runLoad(HALF_OF_PEAK, 10).getAdmittedShare(_ -> true))
+                .isGreaterThan(0.99);
         assertThat(fixture.countLedGroups(COLD_NODE_ID))
                 .as("only the map group may stay")
                 .isLessThanOrEqualTo(1);
@@ -77,7 +75,7 @@ class WarmUpOffloadTest {
     private void setColdness(int nodeId, double coldness) {
         SimulatedMachine<?> machine = fixture.cluster.getMachine(nodeId);
         machine.setCpuSlowdown(LoadMonitor.computeSlowdown(coldness));
-        machine.getProcess().getLoadMonitor().setColdnessSource(() -> Boolean.getBoolean("off") ? 0 : coldness);
+        machine.getProcess().getLoadMonitor().setColdnessSource(() -> coldness);
     }
 
     private double getOffloadLevel() {
