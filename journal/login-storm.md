@@ -151,3 +151,20 @@ The suspects were the new [thread priorities](thread-priorities.md), which might
 
 The builds differ by less than the runs do, and the current one is never behind in logins. The nodes used 93-100% of their quota, and the optimizing compiler had 11-23% in the storms, because it has the same nice value as hashing.
 So a storm on young nodes measures the host and the compiler. In the morning peak, mail that was neither accepted nor refused was not offered in time; the generator shared a CPU with the readers' clients, and the cause was not isolated.
+
+**Cold nodes still miss mail's share (LS1).** The cold peak ran twice more, one run after the other, with two CPUs for the nodes and all clients. The second column has the trial below.
+
+| | Current | With the trial |
+|---|---|---|
+| Mail accepted; the same before the peak | 13%; 57% | 72%; 87% |
+| Sessions/s; their median time | 18; 4.5 s | 38; 2.1 s |
+| Delivery p99 | 37 s | 22 s |
+
+The columns already differ before the peak, so the host explains an unknown part of the difference. In the first, as in the run with 42%, sessions were at their minimum rate of 19/s, so pacing had nothing left to give.
+The remaining load of readers is that of 380 refused connections per second, each with its own virtual thread and timer, on threads that outrank mail's workers. That cost is the next thing to measure.
+
+**The rate of completed logins has a price (LS2).** In the bcrypt storm, the queue of sessions refused 1,200-1,400 connections per run, and that of 38ef07e6 none. That queue cannot tell other users from the storm, as the queue of passwords can.
+The harness's probes hid this, probably because they share an address with the generator's readers and so get the half of the rate for further requests. In one run with other users on addresses of their own, 58 of 72 logged in, against 67 with 38ef07e6. Their client lacked CPU.
+
+A trial also counted a session when its login failed or had waited for 1 s, and then charged its handshake as four operations. In the model, a command waits 0, 0 and 1.2 s with logins of 0.7, 1.5 and 3 s, as without it,
+and half a core admits 80 such sessions per second, about twice the calculated present rate. It was not adopted, because no real storm has run with it, and it restores part of the dead time that made cold nodes collapse.
