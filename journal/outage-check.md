@@ -76,9 +76,9 @@ The schedules, seeds and loads are the earlier ones, on five CPUs for two cluste
 | Faults | Accepted on 97c636c5 | With the repair from another pair |
 |---|---|---|
 | Random outages with old and empty disks | 20,201 | 26,682 |
-| Raft members | 23,096 | |
+| Raft members | 23,096 | 25,052 |
 | Power losses | 9,028 | 11,941 |
-| A rolling upgrade | 17,852 | |
+| A rolling upgrade | 17,852 | 21,733 |
 | Half a segment, no `state/`, no `log/` | | 14,136 |
 | No `log/` while a replacement is due | | 9,218 |
 
