@@ -68,3 +68,8 @@ the map has format 7. The next release can delete that class.
 - The first version of a planted bug ended the exclusion once the witness was suspected, and none of 40 seeds failed: the call to the witness was still awaiting its timeout.
 - The simulation at first missed `trust-witness-for-records` in 40 seeds, because the second repair pass copied the records once A was back. It now checks, while A is still absent, that a member which
   reports itself complete has every referenced record of its pairs. 4 of 12 seeds then fail.
+
+## More seeds
+
+Of the seeds 300000 to 302499, only 302055 fails, with `I5_EVERY_COPY_RECLAIMED` (RC1). Twenty requests stay stored. The four that the failure lists were written by node 2, which was replaced as a writer three times,
+and were neither acknowledged nor applied. Drains and joins have moved their copies. All liveness checks before that one hold. The cause was not examined. A seed takes about 2 s, so 100,000 need over 50 CPU hours.
