@@ -17,6 +17,10 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Controllers against fixed values](stage-controllers.md)
 - [When a hop flushes](linger.md)
 - [Timeouts, hedges and retries](retries.md)
+- [Larger batches in a lasting overload](overload-batching.md)
+- [A good sender's MAIL waits instead of being refused](waiting-at-mail.md)
+- [The load on a real scanner](scanner-load.md)
+- [Sender gossip in a large cluster](sender-gossip.md)
 
 ## Slow nodes
 
@@ -26,6 +30,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Two slow members of one partition](cpu-starved-nodes.md)
 - [A starved node does its irreplaceable work first](irreplaceable-work-first.md)
 - [Reading from two copies in proportion to their speed](replica-selection.md)
+- [Which threads run first on a saturated node](thread-priorities.md)
 
 ## Graphs
 
@@ -46,6 +51,12 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Deliveries in a large cluster](delivery-relay.md)
 - [The admin API](admin-api.md)
 - [The admin token, and reporting outages and losses](admin-token.md)
+- [The message log restarts without an absent member](log-exclusions.md)
+- [A zone's outage and its return](zone-outage.md)
+- [A replay skips other partitions' mail](replay-cost.md)
+- [Rebuilding a replica that differs](rebuilding-divergent-replicas.md)
+- [Followers that store the leader's writes](copied-writes.md)
+- [Fewer frames and fsyncs per Raft entry](follower-batching.md)
 
 ## Storage
 
@@ -58,6 +69,8 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Backup and restore](backup.md)
 - [The archive](archive.md)
 - [Erasure, and work that grows with stored mail](stored-mail-growth.md)
+- [Writing bodies past the page cache](direct-writes.md)
+- [Imports compare the Maildir with a record of its files](imported-files.md)
 
 ## Mailboxes and IMAP
 
@@ -73,6 +86,12 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Dividing the mailbox package](mailbox-packages.md)
 - [Envelopes without body reads](header-excerpts.md)
 - [Searching mail that is not indexed yet](search-backlog.md)
+- [The read path](read-path.md)
+- [SELECT as one request](select-one-request.md)
+- [Sessions in IDLE](idle-sessions.md)
+- [Mod-sequences, and flags without records](mod-sequences.md)
+- [Sorting and threading on the server](sort-and-thread.md)
+- [COPY, MOVE and RENAME of INBOX are recorded](recorded-transfers.md)
 
 ## Accounts and scoring
 
@@ -83,6 +102,9 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Quotas, TLS and scanners on a real cluster](provider-features.md)
 - [MIME extraction and the signature scan](mime-extraction.md)
 - [Spam classifier](spam-classifier.md)
+- [Trusted relays and DNS blocklists](trusted-relays.md)
+- [Rspamd before the 250](scan-before-reply.md)
+- [Harmless mail that took a fallback](fallback-rescans.md)
 
 ## Search
 
@@ -92,6 +114,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Index damage and shared content](index-pages.md)
 - [Removing expunged mail from the index](index-expunges.md)
 - [Word boundaries in search](search-word-boundaries.md)
+- [Summaries: one parse for the score and the index](summaries.md)
 
 ## Capacity
 
@@ -105,6 +128,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Memory, threads and idle CPU of a small node](small-nodes.md)
 - [What breaks first](scale-limits.md)
 - [Multi-core nodes](multi-core-nodes.md)
+- [What stands in the way of cheaper replication](between-nodes.md)
 
 ## Measurement
 
@@ -128,6 +152,9 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Tests that were relaxed](relaxed-tests.md)
 - [Which stated limits were bugs](stated-limits.md)
 - [Which limits of time and throughput break a promise](limits-of-time-and-throughput.md)
+- [Independent check of exclusions, loaded Raft groups and direct writes](outage-check.md)
+- [Independent check of mod-sequences, transfers, imports, sorting and IDLE](mailbox-check.md)
+- [Independent check of relays, blocklists, scans before the reply and rescans](edge-check.md)
 
 ## Bugs
 
