@@ -152,9 +152,9 @@ Nine nodes of 0.44 cores with data on tmpfs, single episodes of 15-20 s. "With a
 Answering everyone would have taken the accept thread about 20 ms/s, so it needs the compilers' share too. They get it although they have the lowest priority; why is not established.
 Polling every 10 ms instead of 100 left 35-44% unanswered, and also never yielding to a late loop 37-48%, against 26-44%. Neither was kept. The second had a lower IMAP p99, 358-459 ms against 459-555.
 
-### `stragglers` fails since the index keeps up in an overload
+### `stragglers` fails, and summaries are not shown to be the cause
 
-Healthy nodes get 1.2 times their peak. They used to absorb that by postponing the index. With [summaries](summaries.md) most of that work is done at once, so they refuse instead. They refuse spam first, which costs less than
+The first explanation was this. Healthy nodes get 1.2 times their peak. They used to absorb that by postponing the index. With [summaries](summaries.md) most of that work is done at once, so they refuse instead. They refuse spam first, which costs less than
 half of an average message, so the count of messages falls by more than the CPU that was missing. Shares of the first peak, one run each. Only the last is valid, with peaks of 3,517 and 3,823, and it failed:
 
 | Build | Nodes | Slow CPU | Short pauses | Long pause | Required | Spam among the accepted |
@@ -164,7 +164,14 @@ half of an average message, so the count of messages falls by more than the CPU 
 | 977875be, on another machine and a disk | 5 x 0.4 | 73% | 73% | 62% | 80%; 78% | 43%; 34%; 28% |
 | A few commits later, on the first machine | 16 x 0.25 | 90% | 98% | 85% | 92% | 42%; 40%; 36% |
 
-The builds differ in much else, so that cause is likely and not isolated; `disabled_mechanisms=summaries` would show it. Untried: leaving the summary out during the first minute of an overload.
+The builds differ in much else, and an ablation did not confirm it. Two clusters of 97c636c5 ran side by side, each 5 x 0.4 cores on tmpfs, once. Both were invalid, with a second peak 13% above the first:
+
+| | First peak | Slow CPU | Short pauses | Long pause |
+|---|---|---|---|---|
+| With summaries | 1,844 | 1,690 (92%) | 1,602 (87%) | 1,581 (86%) |
+| `disabled_mechanisms=summaries` | 1,720 | 1,603 (93%) | 1,497 (87%) | 1,456 (85%) |
+
+So the 62-73% on another machine and a real disk remain unexplained.
 
 Three nodes of 0.33 cores ran `surge` and `storm` for 40 s each, side by side. 977875be passed both in a valid run; the run of 38ef07e6 was invalid. In the storm, goodput fell from 1,116 to 876 a second, and the mail with a
 good history that was accepted at once from 100% to 98.3%.
