@@ -250,3 +250,55 @@ Questions, written before the runs. The project's number is defined at this size
 
 1. Does `bad-day` pass on 300 nodes, and what is the ratio to b4d3e84c on the same 150 machines?
 2. Where does the time go now, and what grew between 100 and 300 nodes?
+
+### Answers
+
+The command of the 100-node runs with `--nodes 300`, on 150 three-core AMD EPYC virtual machines: 97c636c5, and then b4d3e84c under the same generator. **One run each**, both valid.
+The overload lasted 3 minutes, because the disks hold no more. Twelve nodes had a tenth of their CPU.
+
+**`bad-day` passes, with 419 legitimate messages/s per core against 318: 1.32 times. The target of 2 is missed.** Two things flatter that ratio. The probe for postponed writes is
+noise around zero, and charged b4d3e84c 173 µs per message against 21; without it the figures are about 423 and 338, or **1.25 times**. The hosts also took 4.7% from that run, against 2.1%.
+
+| | b4d3e84c: peak | Overload | 97c636c5: peak | **Overload** |
+|---|---|---|---|---|
+| Verdict | | Failed: IMAP, oldest message | | **Passed** |
+| Goodput, messages/s | 53,601 | 65,601 | 66,522 | 85,468 |
+| Duration with postponed work; limit, s | 60; 7.3 | 239; 39 (6.1x) | 60; 9.2 | **244; 51 (4.8x)** |
+| Delivered on half; 90%; all nodes, s after the load | 2; 2; 4 | 3; 4; 5 | 1; 2; 3 | 3; 4; 5 |
+| Indexed on half; 90%; all nodes, s after the load | 2; 4; 7 | 83; 93; 115 | 2; 3; 7 | **7; 16; 120** |
+| Acknowledgment: median; p99, ms | 65; 371 | 173; 602 | 67; 307 | 119; 432 |
+| Delivery: median; p99, ms | 995; 2,703 | 1,737; 4,456 | 1,016; 2,212 | 1,311; 2,474 |
+| IMAP command: median; p99, ms | 80; 799 | 212; 1,638 | 41; 336 | 69; 446 |
+| Oldest undelivered message, s | 5.1 | 64.1 | 4.5 | 10.2 |
+| Oldest unindexed message at the two peaks, s | 177; 88 | | 41; 59 | |
+| Failed IMAP sessions | 0 | 212 of 238,331 | 0 | 62 of 287,470 |
+| Attempts without a reply on slow nodes | | 68% | | 28% |
+| Computing | 64.3% | 65.5% | 63.7% | 65.9% |
+| Kernel: sockets, files and wake-ups | 22.1% | 23.7% | 21.0% | 22.4% |
+| Steal; disk; waiting or the tunnel | 4.9%; 0.1%; 8.5% | 4.7%; 0.1%; 6.0% | 2.5%; 0.4%; 12.3% | 2.1%; 0.2%; 9.4% |
+| CPU µs per message during the load; limit | 2,478; 339 | 1,957; 472 | 1,944; 347 | **1,493; 476** |
+| Of that, the event loop | 1,398 | 981 | 1,154 | 741 |
+| Writes to peers; fsyncs; thread switches, per message | | 2.8; 0.31; 6.2 | | 1.8; 0.17; 5.7 |
+
+Each run read back over 70,000 deliveries without a violation.
+
+**The tail is one partition, and it costs a quarter of the number.** Ninety percent of the nodes had indexed the overload after 16 s. The last three were those that applied the most items, 1.7 times the median, and a backlog of up to
+74,000 items moved between them, so they are taken to be the hottest partition's members. They used all their CPU even at half of peak, 190-220 of 500 ms/s of it in the event loop, and processed 85-170 items/s each.
+`bench` charges the backlog with all CPU time of the recovery beyond what its mail costs at the peak. Half of peak costs 3,066 µs per message against 1,944, so 135 s of waiting for that partition
+made most of the 9,047 core-seconds. The goodput alone is 559 per core; on 72 and 100 nodes, which had no such tail, the charge was 2-4%. What those members spend their CPU on is not established, because none was profiled.
+The time table's count of 464,792 items for one of them is far above every sample, and unexplained.
+
+| Share of the overload's CPU, from profiles of 13 nodes | |
+|---|---|
+| Scoring with the index's terms; the rest of the index; compression | 9%; 8%; 4% |
+| Client sockets; SMTP and refusals; TLS | 9%; 7%; 4% |
+| Raft and its log; mailbox state and RocksDB | 8%; 7% |
+| Wake-ups; interrupts; the loop itself | 5%; 5%; 3% |
+| Message log; body reads | 6%; 4% |
+| Admission and routing; RPC and peers' sockets | 5%; 5% |
+| IMAP sessions; searches | 3%; 3% |
+| JIT compiler; garbage collection | 3%; 3% |
+
+From 100 to 300 nodes, remote body reads grew from 0.05 to 0.26 per message, searches from 1.8% to 3.3%, and writes to peers from 1.5 to 1.8 although the later build batches more.
+
+**What stands in the way of 2x.** Without the tail the ratio would be about 1.6-1.7. Beyond that, no part exceeds a tenth of the CPU, and a quarter of it is the kernel's.
