@@ -183,8 +183,11 @@ good history that was accepted at once from 100% to 98.3%.
 | With summaries and the new priorities; Xeon | 2,936 | 2,907 | 0.04% | 561 | 5.6 |
 | Also the whole heap and overload batching; Xeon | 4,091 | 3,239 | 0 | 354 | 4.1 |
 | 977875be; EPYC | 2,563; 3,422 | 1,915 | 0 | 499.7 | 5.2 |
+| c5814c27; Xeon, tmpfs; 922 legitimate messages/s per core | 2,777; 4,218 | 3,812 | 0 | 465 | 5.0 |
+| The same again; 927 | 2,626; 3,350 | 3,925 | 0.03% | 528 | 5.1 |
 
-**No run is valid**: the first two were ended before their second peak. In the last, the compilers took 12% of the first peak and 5% of the second. Its goodput was 64% of the mean peak, where a valid run needs 71%.
+**No run is valid**: the first two were ended before their second peak. In the third, the compilers took 12% of the first peak and 5% of the second. Its goodput was 64% of the mean peak, where a valid run needs 71%.
+In the last two they took 8-11% and 3-4%, and the host took 5-7% of the first peak and nothing of the second.
 
 ### A halt at the onset
 
