@@ -21,6 +21,7 @@ import java.util.TreeMap;
  * @param creationId distinguishes clusters that were created with the same configuration
  * @param formatVersion the {@linkplain FormatVersions formats} that every node reads; it never decreases
  * @param revocations by the id of a former node
+ * @param hasArchive whether some records may be in an object store only; it never becomes false again
  */
 public record ClusterMap(
         long epoch,
@@ -32,7 +33,8 @@ public record ClusterMap(
         long creationId,
         Partitioning partitioning,
         int formatVersion,
-        Map<Integer, Revocation> revocations) {
+        Map<Integer, Revocation> revocations,
+        boolean hasArchive) {
     /** The id of the Raft group that stores the map. The group id of a partition is its partition id. */
     public static final int MAP_GROUP_ID = -1;
 
@@ -52,7 +54,8 @@ public record ClusterMap(
                 0,
                 new Partitioning(partitionCopysetIds.size(), partitionCopysetIds.size(), List.of()),
                 FormatVersions.NEWEST,
-                Map.of());
+                Map.of(),
+                false);
     }
 
     /** Whether {@code nodeId} has a slot, or had one that is still being copied. */
@@ -75,7 +78,8 @@ public record ClusterMap(
                 creationId,
                 partitioning,
                 formatVersion,
-                revocations);
+                revocations,
+                hasArchive);
     }
 
     public Set<Integer> removedNodeIds() {
@@ -122,7 +126,8 @@ public record ClusterMap(
                 creationId,
                 partitioning,
                 formatVersion,
-                revocations);
+                revocations,
+                hasArchive);
     }
 
     /** Returns a copy in which {@code copyset} replaces the copyset with its id. */
@@ -139,7 +144,8 @@ public record ClusterMap(
                 creationId,
                 partitioning,
                 formatVersion,
-                revocations);
+                revocations,
+                hasArchive);
     }
 
     public ClusterMap withPartitions(
@@ -154,7 +160,8 @@ public record ClusterMap(
                 creationId,
                 new Partitioning(partitioning.rootCount(), newCopysetIds.size(), pendingIds),
                 formatVersion,
-                revocations);
+                revocations,
+                hasArchive);
     }
 
     public ClusterMap withFormatVersion(int version) {
@@ -168,7 +175,8 @@ public record ClusterMap(
                 creationId,
                 partitioning,
                 version,
-                revocations);
+                revocations,
+                hasArchive);
     }
 
     public ClusterMap withRevocation(int nodeId, Revocation revocation) {
@@ -184,7 +192,23 @@ public record ClusterMap(
                 creationId,
                 partitioning,
                 formatVersion,
-                Collections.unmodifiableMap(sortedRevocations));
+                Collections.unmodifiableMap(sortedRevocations),
+                hasArchive);
+    }
+
+    public ClusterMap withArchive() {
+        return new ClusterMap(
+                epoch,
+                nodes,
+                copysets,
+                partitionCopysetIds,
+                mapCopysetId,
+                removedAddresses,
+                creationId,
+                partitioning,
+                formatVersion,
+                revocations,
+                /* hasArchive= */ true);
     }
 
     public int getPartitionCount() {

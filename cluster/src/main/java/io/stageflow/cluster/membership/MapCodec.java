@@ -25,6 +25,7 @@ public final class MapCodec {
                 .setRootPartitionCount(map.partitioning().rootCount())
                 .addAllPendingPartitionIds(map.partitioning().pendingIds())
                 .setFormatVersion(map.formatVersion())
+                .setHasArchive(map.hasArchive())
                 .setMapCopysetId(map.mapCopysetId());
         for (NodeInfo node : map.nodes().values()) {
             record.addNodes(NodeRecord.newBuilder()
@@ -84,7 +85,8 @@ public final class MapCodec {
                         partitionCount,
                         record.getPendingPartitionIdsList()),
                 record.getFormatVersion(),
-                Collections.unmodifiableMap(revocations));
+                Collections.unmodifiableMap(revocations),
+                record.getHasArchive());
     }
 
     private static CopysetRecord encodeCopyset(Copyset copyset) {
