@@ -86,6 +86,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     private final StoreMonitor storeMonitor;
     private final StopCheck stopCheck;
     private volatile @Nullable Archive archive;
+    private volatile boolean isStopping;
 
     public ClusterNode(NodeEnvironment environment, ClusterMap initialMap, Graph<I> graph) {
         this.environment = environment;
@@ -177,7 +178,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     /** Returns why this node is not fully in service, naming the nodes that it awaits. Empty if it is. */
     public List<String> listProblems() {
         List<String> problems = new ArrayList<>();
-        storeMonitor.describeProblem().ifPresent(problems::add);
+        describeServiceProblem().ifPresent(problems::add);
         OverloadReason closedReason = executor.getClosedReason();
         if (closedReason != null) {
             problems.add("refusing requests: " + closedReason.name().toLowerCase(Locale.ROOT));
@@ -302,7 +303,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                     map.listCopysets(environment.getNodeId())
                             .forEach(copyset -> report.addAllUnreadableSourceNodeIds(
                                     log.listUnreadableSources(copyset.copysetId())));
-                    storeMonitor.describeProblem().ifPresent(report::setStoreProblem);
+                    describeServiceProblem().ifPresent(report::setStoreProblem);
                     return report.build();
                 });
     }
@@ -319,6 +320,31 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     /** Announces that an operator is stopping this process, so that its end counts against no running item. */
     public CompletableFuture<Void> prepareStop() {
         return CompletableFuture.allOf(attempts.withdrawAttempts(), executor.withdrawTakeoverAttempts());
+    }
+
+    /** Like {@link #prepareStop}, and moves the node's leadership and movable work to its partners. */
+    public CompletableFuture<Void> beginHandover() {
+        isStopping = true;
+        membership.getPeerHealth().markStopping();
+        return prepareStop();
+    }
+
+    /** Whether {@link #beginHandover} was called. Thread-safe. */
+    public boolean isStopping() {
+        return isStopping;
+    }
+
+    /** Whether the node leads no group and has no undelivered request, or no partner could take them over. */
+    public boolean isHandoverComplete() {
+        return membership.getMap().listPartners(environment.getNodeId()).stream()
+                        .allMatch(membership.getPeerHealth()::isAvoided)
+                || (executor.streamUndeliveredRequests().findAny().isEmpty()
+                        && groups.listReplicaStatuses().stream()
+                                .noneMatch(status -> status.phase() == ReplicaStatus.Phase.LEADER));
+    }
+
+    private Optional<String> describeServiceProblem() {
+        return isStopping ? Optional.of("stopping") : storeMonitor.describeProblem();
     }
 
     public LostItemFinder getLostItemFinder() {

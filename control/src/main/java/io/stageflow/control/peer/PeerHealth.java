@@ -60,6 +60,7 @@ public final class PeerHealth {
     private HealthReport localReport = HealthReport.UNKNOWN;
     private long lastLongStallNanos;
     private boolean isLocalCpuOverloaded;
+    private boolean isStopping;
     private double relativeColdness;
     private double minLoadedUtilization = MIN_CYCLE_UTILIZATION;
 
@@ -87,6 +88,11 @@ public final class PeerHealth {
     /** See {@link io.stageflow.control.load.LoadMonitor#getRelativeColdness}. */
     public void setRelativeColdness(double relativeColdness) {
         this.relativeColdness = relativeColdness;
+    }
+
+    /** The process will end soon. It counts as slow from now on, so that it and its partners move its work away. */
+    public void markStopping() {
+        isStopping = true;
     }
 
     public void recordLatency(int nodeId, Resource resource, double latencyNanos) {
@@ -256,7 +262,7 @@ public final class PeerHealth {
 
     /** Unlike {@link #isSlow}, ignores a single stall. */
     public boolean isLocalNodeSlow() {
-        return slowFlag.isSet() || starvation.isStarved();
+        return slowFlag.isSet() || starvation.isStarved() || isStopping;
     }
 
     /** Whether this node is slow, and its CPU is a cause. */

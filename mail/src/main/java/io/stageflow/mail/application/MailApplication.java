@@ -54,6 +54,7 @@ public final class MailApplication implements Application<Envelope> {
     private final PublicCertificate certificate;
     private final IndexUpgrade indexUpgrade;
     private final List<ImapServer> imapServers = new CopyOnWriteArrayList<>();
+    private final List<Runnable> stopActions = new CopyOnWriteArrayList<>();
     private final CompletableFuture<FallbackList> fallbackList = new CompletableFuture<>();
     private volatile @Nullable SmtpServer smtpServer;
 
@@ -131,7 +132,7 @@ public final class MailApplication implements Application<Envelope> {
         new TraceRoutes(services, directory).addRoutes();
         MailEventLog events = new MailEventLog(getEventDirectory());
         EventRoutes.addRoutes(events, nodeSettings.erasurePeriod(), services.adminServer(), services.operations());
-        smtpServer = receiver.startServer(services, directory, events, certificate::getContext);
+        smtpServer = receiver.startServer(services, directory, events, certificate::getContext, stopActions);
         new MigrationRoutes(migrationDirectory, services.runtime(), directory)
                 .addRoutes(services.adminServer(), services.operations());
         MailboxInventory inventory = new MailboxInventory(
@@ -177,8 +178,9 @@ public final class MailApplication implements Application<Envelope> {
 
     @Override
     public void stopFrontEnds() {
-        Objects.requireNonNull(smtpServer).close();
+        Objects.requireNonNull(smtpServer).closeGracefully();
         imapServers.forEach(ImapServer::close);
+        stopActions.forEach(Runnable::run);
     }
 
     @Override

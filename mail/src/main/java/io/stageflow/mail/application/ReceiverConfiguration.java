@@ -20,6 +20,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -109,11 +110,13 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
                 .getMaxFileDescriptorCount();
     }
 
+    /** {@code stopActions} receives what must run before the process ends. */
     SmtpServer startServer(
             Application.Services<Envelope> services,
             UserDirectory directory,
             MailEventLog events,
-            Supplier<@Nullable SslContext> tlsContext)
+            Supplier<@Nullable SslContext> tlsContext,
+            List<Runnable> stopActions)
             throws IOException {
         SmtpServer server = new SmtpServer(
                 smtpSettings,
@@ -124,7 +127,9 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
                 tlsContext,
                 services.metrics());
         new SenderRoutes(server.getSenders(), rulesFile).addRoutes(services.adminServer(), services.operations());
-        new SenderHistoryFile(server.getSenders(), rulesFile.resolveSibling("")).startSaving();
+        SenderHistoryFile historyFile = new SenderHistoryFile(server.getSenders(), rulesFile.resolveSibling(""));
+        historyFile.startSaving();
+        stopActions.add(historyFile::saveHistories);
         server.start();
         return server;
     }

@@ -27,12 +27,11 @@ final class SenderHistoryFile {
         }
     }
 
-    /** Saves the verdicts periodically, and when the process exits. */
+    /** Saves the verdicts periodically. */
     void startSaving() {
         var _ = Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory())
                 .scheduleWithFixedDelay(
                         this::saveHistories, SAVE_INTERVAL_SECONDS, SAVE_INTERVAL_SECONDS, TimeUnit.SECONDS);
-        Runtime.getRuntime().addShutdownHook(new Thread(this::saveHistories, "sender-histories"));
     }
 
     synchronized void saveHistories() {

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
  * The connections of one event loop: turns admitted sockets into channels, and runs their timeouts and shutdown. Only
@@ -99,10 +100,10 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
         }
     }
 
-    /** Returns a future that completes when the commits in progress are answered and every connection is closed. */
-    CompletableFuture<Void> closeConnections() {
+    /** Applies {@code action} to each connection, and returns a future that completes when all are closed. */
+    CompletableFuture<Void> closeConnections(Consumer<SmtpConnection> action) {
         timeoutCheck.cancel(false);
-        List.copyOf(connections).forEach(SmtpConnection::requestShutdown);
+        List.copyOf(connections).forEach(action);
         checkDrained();
         return drained;
     }

@@ -61,6 +61,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
 
     private boolean isInputShutDown;
     private boolean isShutdownRequested;
+    private boolean isLastTransaction;
     private int idleSeconds;
     private double stalledSeconds;
     private long contentBytesSinceCheck;
@@ -202,6 +203,12 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
         processInput();
     }
 
+    /** Closes the connection with 421 as soon as it has no transaction in progress. */
+    void requestShutdownAfterTransaction() {
+        isLastTransaction = true;
+        processInput();
+    }
+
     /** Runs once a second. Counting calls instead of time keeps a pause of the process from expiring connections. */
     void checkTimeouts() {
         idleSeconds++;
@@ -262,6 +269,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         isProcessing = true;
+        isShutdownRequested |= isLastTransaction && state == State.READY && !session.hasTransaction();
         if ((isShutdownRequested || context.source().isCpuStarved())
                 && state != State.COMMITTING
                 && state != State.CLOSED) {

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ public final class SmtpServer implements AutoCloseable {
 
     private static final int LISTEN_BACKLOG = 4096;
     private static final int DRAIN_TIMEOUT_SECONDS = 10;
+
+    /** Most senders have no further message by then, so a stop refuses none of their mail. */
+    private static final int SESSION_TIMEOUT_SECONDS = 3;
 
     private final EventLoopGroup eventLoops;
     private final SessionContext context;
@@ -142,17 +146,35 @@ public final class SmtpServer implements AutoCloseable {
         return Math.clamp(Math.round(100 * weight), 1, 100);
     }
 
+    /** Like {@link #close}, but first lets the open sessions end, and then the transactions in progress. */
+    public synchronized void closeGracefully() {
+        listeners.forEach(SmtpServer::closeListener);
+        closeConnections(_ -> {}, SESSION_TIMEOUT_SECONDS);
+        closeConnections(SmtpConnection::requestShutdownAfterTransaction, DRAIN_TIMEOUT_SECONDS);
+        close();
+    }
+
     /** Stops accepting, answers the commits in progress, and closes every connection with 421. */
     @Override
     public synchronized void close() {
-        CompletableFuture.allOf(
-                        listeners.stream().map(SmtpServer::closeListener).toArray(CompletableFuture<?>[]::new))
-                .completeOnTimeout(null, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .join();
+        listeners.forEach(SmtpServer::closeListener);
+        closeConnections(SmtpConnection::requestShutdown, DRAIN_TIMEOUT_SECONDS);
         listeners = List.of();
     }
 
-    private static CompletableFuture<Void> closeListener(Listener listener) {
+    private void closeConnections(Consumer<SmtpConnection> action, int timeoutSeconds) {
+        CompletableFuture.allOf(listeners.stream()
+                        .map(listener -> CompletableFuture.completedFuture(listener.connections())
+                                .thenComposeAsync(group -> group.closeConnections(action), listener.eventLoop()))
+                        .toArray(CompletableFuture<?>[]::new))
+                .completeOnTimeout(null, timeoutSeconds, TimeUnit.SECONDS)
+                .join();
+    }
+
+    private static void closeListener(Listener listener) {
+        if (listener.acceptLoop().isShuttingDown()) {
+            return;
+        }
         listener.acceptLoop()
                 .submit(() -> {
                     listener.acceptor().close();
@@ -162,10 +184,6 @@ public final class SmtpServer implements AutoCloseable {
         listener.acceptLoop()
                 .shutdownGracefully(0, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .syncUninterruptibly();
-        return listener.eventLoop()
-                .submit(listener.connections()::closeConnections)
-                .syncUninterruptibly()
-                .getNow();
     }
 
     private static Socket openSocket(InetSocketAddress address, boolean isFirst, String protocol) throws IOException {

@@ -335,6 +335,10 @@ final class SmtpSession {
         connection.sendReply(reply);
     }
 
+    boolean hasTransaction() {
+        return transaction != null;
+    }
+
     /** Returns the reply to a RCPT, DATA or BDAT that the state of the transaction does not allow. */
     private Reply getSequenceError() {
         if (transaction == null) {

@@ -246,6 +246,24 @@ class SmtpSessionTest {
     }
 
     @Test
+    void finishesATransactionBeforeAGracefulShutdown() {
+        source.holdCommits();
+        expectCodes(MAIL, 250);
+        session.connection.requestShutdownAfterTransaction();
+        expectCodes(ENVELOPE.substring(MAIL.length()), 250, 354);
+        expectCodes(".\r\n" + MAIL);
+        source.releaseCommits();
+        assertThat(session.readCodes()).containsExactly(250, 421);
+    }
+
+    @Test
+    void closesAnIdleSessionAtAGracefulShutdown() {
+        session.connection.requestShutdownAfterTransaction();
+        assertThat(session.readCodes()).containsExactly(421);
+        assertThat(session.channel.isOpen()).isFalse();
+    }
+
+    @Test
     void answersACommitBeforeShutdown() {
         source.holdCommits();
         expectCodes(ENVELOPE + ".\r\n" + MAIL, 250, 250, 354);

@@ -21,8 +21,7 @@ public final class AgentCheckServer {
         Thread.ofPlatform().name("agent-check").daemon().start(() -> {
             while (true) {
                 try (Socket socket = listener.accept()) {
-                    // Never 0: when all nodes refuse, clients must still reach one to be told to retry.
-                    socket.getOutputStream().write((Math.max(1, weightPercent.getAsInt()) + "%\n").getBytes(UTF_8));
+                    socket.getOutputStream().write((weightPercent.getAsInt() + "%\n").getBytes(UTF_8));
                 } catch (IOException _) {
                     LockSupport.parkNanos(FAILURE_DELAY.toNanos());
                 }

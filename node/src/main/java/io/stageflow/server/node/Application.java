@@ -35,7 +35,10 @@ public interface Application<I> {
 
     void startFrontEnds(Services<I> services) throws IOException;
 
-    /** Called on SIGTERM, to answer the requests that are being stored. Their clients would otherwise repeat them. */
+    /**
+     * Called before a planned stop, to answer the requests in progress within 30 s. Clients would otherwise repeat
+     * them.
+     */
     default void stopFrontEnds() {}
 
     /** Returns the node's weight for a load balancer, from 0 to 100. Thread-safe. */

@@ -122,7 +122,7 @@ public final class ControlRoutes {
                         200, services.operations().runOnAllNodes("reload", "", String[].class, RELOAD_TIMEOUT)));
     }
 
-    private static boolean isFlagSet(HttpExchange exchange, String name) {
+    static boolean isFlagSet(HttpExchange exchange, String name) {
         return ("&" + exchange.getRequestURI().getRawQuery() + "&").contains("&" + name + "=true&");
     }
 

@@ -101,7 +101,7 @@ public final class MonitoringRoutes {
                 _ -> MetricSample.createPrometheusResponse(
                         readSamples(), environment.getMetrics().listHistograms()));
         server.addPublicRoute("/ready", _ -> {
-            boolean isAccepting = environment.callOnEventLoop(node::isAccepting);
+            boolean isAccepting = !node.isStopping() && environment.callOnEventLoop(node::isAccepting);
             return AdminServer.Response.createJson(isAccepting ? 200 : 503, Map.of("accepting", isAccepting));
         });
         Dashboard.addRoutes(server);

@@ -15,13 +15,14 @@ import io.stageflow.server.admin.AgentCheckServer;
 import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.archive.ArchiveConfiguration;
 import io.stageflow.server.archive.ArchiveRoutes;
+import io.stageflow.server.config.Launcher;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.StateFile;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
@@ -39,8 +40,6 @@ public final class NodeProcess {
     /** With fewer cores, front ends share the node's event loop, which saves two thread hand-offs per request. */
     private static final int MIN_CORES_FOR_FRONT_END_LOOPS = 3;
 
-    private static final int STOP_ANNOUNCEMENT_TIMEOUT_SECONDS = 2;
-
     private NodeProcess() {}
 
     /** Starts the node and blocks. It may be killed at any time: all that it acknowledged is durable. */
@@ -53,14 +52,21 @@ public final class NodeProcess {
         Application<?> application = factory.createApplication(settings, nodeSettings);
         Optional<ArchiveSettings> archive = ArchiveConfiguration.readSettings(settings);
         settings.rejectUnusedKeys();
-        startNode(settings, nodeSettings, archive, application);
-        Runtime.getRuntime().addShutdownHook(new Thread(application::stopFrontEnds, "shutdown"));
+        RestartRoutes restartRoutes = new RestartRoutes();
+        ClusterNode<?> node = startNode(settings, nodeSettings, archive, application, restartRoutes);
+        GracefulStop stop = new GracefulStop(node, application, nodeSettings.stopDelay());
+        Runtime.getRuntime().addShutdownHook(new Thread(stop::handleShutdown, "shutdown"));
         LoggerFactory.getLogger(NodeProcess.class).info("Started nodeId={}", nodeSettings.nodeId());
-        Thread.currentThread().join();
+        restartRoutes.awaitRestartRequest();
+        stop.restartNode(List.of(Launcher.getPath(), "node", "--config", configurationFile.toString()));
     }
 
-    private static <I> void startNode(
-            Settings settings, NodeSettings nodeSettings, Optional<ArchiveSettings> archive, Application<I> application)
+    private static <I> ClusterNode<I> startNode(
+            Settings settings,
+            NodeSettings nodeSettings,
+            Optional<ArchiveSettings> archive,
+            Application<I> application,
+            RestartRoutes restartRoutes)
             throws IOException, InterruptedException {
         ProductionEnvironment environment = new ProductionEnvironment(nodeSettings);
         LegacyCopyDetector.markCopy(nodeSettings.dataDirectory(), environment.getKeyValueStore());
@@ -84,7 +90,6 @@ public final class NodeProcess {
         });
         WarmUp warmUp = new WarmUp(System::nanoTime, ProcessMetrics::getCpuSeconds, startedNode::isAccepting);
         environment.getLoadMonitor().setColdnessSource(warmUp::measureColdness);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> announceStop(startedNode), "announce-stop"));
         NodeOperations operations = environment.callOnEventLoop(() -> new NodeOperations(
                 environment.getNodeId(),
                 environment.getEventLoop(),
@@ -116,25 +121,24 @@ public final class NodeProcess {
                     "the application was built against another release; build its jar again: " + failure, failure);
         }
         new HistoryRoutes(environment, startedNode).addRoutes(services.adminServer(), operations);
+        restartRoutes.addRoutes(services.adminServer(), operations, environment.getLoadMonitor());
         int adminPort = services.adminServer().start();
         environment
                 .getMetrics()
                 .registerGauge("admin_port", "The port of this node's admin API and dashboard", () -> adminPort);
         if (nodeSettings.agentCheckAddress() != null) {
             AgentCheckServer.start(
-                    nodeSettings.agentCheckAddress(),
-                    () -> startedNode.isAccepting() ? warmUp.scaleWeight(application.getWeightPercent()) : 0);
+                    nodeSettings.agentCheckAddress(), () -> computeWeightPercent(startedNode, application, warmUp));
         }
+        return startedNode;
     }
 
-    /** Shutdown hooks also run if a stage calls {@link System#exit}. That end must count against the stage's item. */
-    private static void announceStop(ClusterNode<?> node) {
-        if (ShutdownCause.isSignal()) {
-            CompletableFuture.completedFuture(node)
-                    .thenComposeAsync(ClusterNode::prepareStop, node.getEventLoop())
-                    .completeOnTimeout(null, STOP_ANNOUNCEMENT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                    .join();
+    private static int computeWeightPercent(ClusterNode<?> node, Application<?> application, WarmUp warmUp) {
+        if (node.isStopping()) {
+            return 0;
         }
+        // Never 0: when all nodes refuse, clients must still reach one to be told to retry.
+        return node.isAccepting() ? Math.max(1, warmUp.scaleWeight(application.getWeightPercent())) : 1;
     }
 
     private static EventLoopGroup createFrontEndLoops(ProductionEnvironment environment) {

@@ -36,12 +36,16 @@ public record NodeSettings(
         long memoryBudgetBytes,
         Compression bodyCompression,
         Duration replacementDelay,
+        Duration stopDelay,
         Duration erasurePeriod,
         int minRelayNodeCount,
         Set<Mechanism> disabledMechanisms) {
     public static final String CREDENTIALS_KEY = AdminCredentials.DIRECTORY_KEY;
     public static final String HTTP_ADDRESS_KEY = "http.listen";
     static final int MAX_NODE_ID = 1_000_000;
+
+    /** HAProxy asks an agent every 2 s by default. */
+    private static final int DEFAULT_STOP_DELAY_SECONDS = 3;
 
     /** Returns a parser of listen addresses that refuses to expose a listener without credentials. */
     public static Settings.ValueParser<InetSocketAddress> createProtectedAddressParser(
@@ -87,6 +91,8 @@ public record NodeSettings(
                 settings.find("replacement_delay_seconds", Settings.createIntegerParser(1, Integer.MAX_VALUE))
                         .map(Duration::ofSeconds)
                         .orElse(ClusterAdministration.DEFAULT_REPLACEMENT_DELAY),
+                Duration.ofSeconds(settings.find("stop_delay_seconds", Settings.createIntegerParser(0, 45))
+                        .orElse(DEFAULT_STOP_DELAY_SECONDS)),
                 settings.find("erasure_period", Settings::parseDuration).orElse(NodeEnvironment.DEFAULT_ERASURE_PERIOD),
                 settings.find("relay_min_node_count", Settings.createIntegerParser(0, MAX_NODE_ID))
                         .orElse(DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT),

@@ -3,6 +3,7 @@ package io.stageflow.server.node;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stageflow.cluster.io.Libc;
 import java.io.IOException;
@@ -10,17 +11,30 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
-/** Starts this JVM again with its command line and process id, so that recovery needs no supervisor. */
+/**
+ * Replaces this process and keeps its process id, so that a restart needs no supervisor. The methods end all threads at
+ * once, as a crash would, or throw {@link IOException}.
+ */
 final class ProcessRestart {
     private static final int FIRST_NONSTANDARD_DESCRIPTOR = 3;
     private static final int CLOSE_RANGE_CLOEXEC = 4;
 
     private ProcessRestart() {}
 
-    /** Ends all threads at once, as a crash would. Throws {@link IOException} if the process cannot be replaced. */
+    /** Starts this JVM again with its command line. */
     static void replaceProcess() throws IOException {
-        byte[] commandLine = Files.readAllBytes(Path.of("/proc/self/cmdline"));
+        executeProgram(
+                System.getProperty("java.home") + "/bin/java", Files.readAllBytes(Path.of("/proc/self/cmdline")));
+    }
+
+    static void replaceProcess(List<String> command) throws IOException {
+        executeProgram(command.getFirst(), (String.join("\0", command) + "\0").getBytes(UTF_8));
+    }
+
+    /** Each argument in {@code commandLine} ends with a NUL byte. */
+    private static void executeProgram(String path, byte[] commandLine) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment strings = arena.allocateFrom(JAVA_BYTE, commandLine);
             MemorySegment arguments = arena.allocate(ADDRESS, commandLine.length + 1L);
@@ -34,8 +48,7 @@ final class ProcessRestart {
             if ((int) Libc.findFunction("close_range", JAVA_INT, JAVA_INT, JAVA_INT)
                             .invoke(FIRST_NONSTANDARD_DESCRIPTOR, Integer.MAX_VALUE, CLOSE_RANGE_CLOEXEC)
                     == 0) {
-                Libc.findFunction("execv", ADDRESS, ADDRESS)
-                        .invoke(arena.allocateFrom(System.getProperty("java.home") + "/bin/java"), arguments);
+                Libc.findFunction("execv", ADDRESS, ADDRESS).invoke(arena.allocateFrom(path), arguments);
             }
         } catch (Throwable failure) {
             throw new IOException("cannot call close_range and execv", failure);

@@ -1,0 +1,58 @@
+package io.stageflow.simulation.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.cluster.ClusterNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A node that is told to stop moves its work to its partners first. */
+class HandoverTest {
+    private static final List<String> KEYS =
+            IntStream.range(0, 40).mapToObj(index -> "key" + index).toList();
+
+    private final LogCluster cluster = new LogCluster(1, 3);
+
+    @Test
+    void noCommandWaitsForAnElectionAfterAHandover() {
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+        assertThat(cluster.machines.getNode(2).isHandoverComplete()).isFalse();
+        beginHandover(List.of(2));
+        cluster.sendRequests(2, KEYS, 5, 100);
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+        assertThat(cluster.machines.getNode(2).isHandoverComplete()).isTrue();
+
+        cluster.machines.getMachine(2).cutPower();
+        for (String key : KEYS) {
+            long startNanos = cluster.simulation.getNanoTime();
+            cluster.runCall(node -> node.getKeyedClient().executeCommand(key, new byte[] {1}));
+            assertThat(Duration.ofNanos(cluster.simulation.getNanoTime() - startNanos))
+                    .as("latency of key=%s", key)
+                    .isLessThan(Duration.ofMillis(300));
+        }
+    }
+
+    @Test
+    void partnerOfAStoppingNodeMustNotStop() {
+        cluster.waitUntil(() -> cluster.runCall(node -> node.checkRestart(1)).isEmpty());
+        beginHandover(List.of(2));
+
+        List<String> obstacles = cluster.runCall(node -> node.checkRestart(1));
+        assertThat(obstacles).isNotEmpty().allMatch(obstacle -> obstacle.matches("nodeId=2 .*: stopping"));
+    }
+
+    @Test
+    void nodesDoNotWaitIfAllOfThemStop() {
+        beginHandover(List.of(0, 1, 2));
+        cluster.simulation.advanceTime(Duration.ofMillis(500));
+
+        assertThat(cluster.machines.listRunningNodes()).allMatch(ClusterNode::isHandoverComplete);
+    }
+
+    private void beginHandover(List<Integer> nodeIds) {
+        nodeIds.forEach(
+                nodeId -> cluster.simulation.awaitResult(cluster.startCall(nodeId, ClusterNode::beginHandover)));
+    }
+}
