@@ -2,6 +2,7 @@ package io.stageflow.mail.imap;
 
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.proto.FlagListing;
@@ -95,14 +96,8 @@ final class FlagFetch {
         int batchSize = connection.resources.isCommandMemoryScarce()
                 ? SessionMemory.UNRESERVED_BYTES / MESSAGE_BYTES
                 : BATCH_SIZE;
-        SequenceSet numbers = new SequenceSet();
-        long messageCount = 0;
-        for (int index = 0; index < remaining.getRangeCount() && messageCount < batchSize; index++) {
-            SequenceSet.Range range = remaining.getRange(index);
-            long length = Math.min(range.end() - range.start(), batchSize - messageCount);
-            numbers.addRange(range.start(), range.start() + length);
-            messageCount += length;
-        }
+        SequenceSet numbers = FolderUids.selectPrefix(remaining, batchSize, batchSize);
+        long messageCount = SequenceSets.countSequences(numbers);
         connection.reserveCommandMemory(Math.max(0, messageCount * MESSAGE_BYTES - SessionMemory.UNRESERVED_BYTES));
         SequenceSet uids = SequenceSets.computeDifference(folder.view.findUids(numbers), folder.unreportedExpunges);
         StateQuery.Builder query = folder.createQuery();
@@ -138,7 +133,8 @@ final class FlagFetch {
         visitedCount += index;
     }
 
-    private void writeBatch(MailboxReply reply) throws IOException {
+    /** Writes the messages in the listing of {@code reply}. */
+    void writeBatch(MailboxReply reply) throws IOException {
         visitBatch(reply, (number, uid, flagMask, keywordMask, modSequence) -> {
             text.append("* ").append(number).append(" FETCH (");
             for (Item item : items) {

@@ -74,6 +74,10 @@ record MessageCommands(
             default -> throw ImapException.createBad("Expected FLAGS, +FLAGS or -FLAGS");
         }
         folder.requireWritable();
+        if (BulkStore.isApplicable(folder, command, uids)) {
+            new BulkStore(connection, folder, usesUids, operation.endsWith(".SILENT")).storeFlags(command, uids);
+            return "";
+        }
         SequenceSet modifiedNumbers = new SequenceSet();
         for (var batches = FolderUids.splitBatches(uids).iterator(); batches.hasNext(); ) {
             MailboxReply reply = folder.changeFlags(command.clearUids().addAllUids(batches.next()));

@@ -186,6 +186,10 @@ final class SelectedFolder {
         reply.getMessagesList().stream()
                 .filter(this::hasForeignChange)
                 .forEach(message -> contestedUids.add(message.getUid()));
+        if (command.hasBulk() && hasUnreportedFlagChange(reply)) {
+            // The reply does not tell which messages that change concerned.
+            contestedUids.addAll(SequenceSet.fromDeltas(command.getBulk().getUidsList()));
+        }
         wasCurrentAtLastReply = isCurrent(reply);
         boolean hasOnlyNewMessages = hasOnlyNewMessages(reply);
         if (reply.getUidsCount() > 0 && (wasCurrentAtLastReply || hasOnlyNewMessages)) {
@@ -208,9 +212,19 @@ final class SelectedFolder {
         return reply;
     }
 
+    /** Whether another session may have changed flags between the last synchronization and {@code reply}. */
+    private boolean hasUnreportedFlagChange(MailboxReply reply) {
+        return ownChangeNumbers.findNextAbsent(state.getChangeNumber() + 1)
+                <= reply.getState().getLastFlagChangeNumber();
+    }
+
     /** Whether {@link #changeFlags} has met another session's change of the message that is still unreported. */
     boolean isContested(long uid) {
         return contestedUids.contains(uid);
+    }
+
+    boolean hasContestedMessages() {
+        return !contestedUids.isEmpty();
     }
 
     /** Whether {@link #synchronize} would have learned nothing at the time of {@code reply}. */
@@ -407,8 +421,7 @@ final class SelectedFolder {
         } else if (reply.getReplayCount() != replayCount) {
             // Changes that the client knows may have been lost.
             reportFlags(view.copyUids(), _ -> true);
-        } else if (ownChangeNumbers.findNextAbsent(state.getChangeNumber() + 1)
-                <= reply.getState().getLastFlagChangeNumber()) {
+        } else if (hasUnreportedFlagChange(reply)) {
             reportFlags(
                     view.copyUids(), message -> hasForeignChange(message) || contestedUids.contains(message.getUid()));
         }

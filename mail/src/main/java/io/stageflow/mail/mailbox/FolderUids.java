@@ -36,6 +36,19 @@ public final class FolderUids {
         return uids;
     }
 
+    /** Returns the lowest of {@code uids}, up to both limits. */
+    public static SequenceSet selectPrefix(SequenceSet uids, long maxCount, int maxRangeCount) {
+        SequenceSet prefix = new SequenceSet();
+        long count = 0;
+        for (int index = 0; index < Math.min(uids.getRangeCount(), maxRangeCount) && count < maxCount; index++) {
+            SequenceSet.Range range = uids.getRange(index);
+            long length = Math.min(range.end() - range.start(), maxCount - count);
+            prefix.addRange(range.start(), range.start() + length);
+            count += length;
+        }
+        return prefix;
+    }
+
     /** Splits {@code uids} into the ascending batches of single commands or queries. */
     public static Stream<List<Long>> splitBatches(SequenceSet uids) {
         return splitBatches(uids, BATCH_SIZE);

@@ -68,11 +68,15 @@ final class FlagIndex {
 
     /** Sets or clears the bit of {@code uid} for each flag of {@code message}. */
     void assignBits(long uid, StoredMessage message, boolean value) {
-        assignBits(uid, 0, message.getKeywordMask(), value);
-        assignBits(uid, Keywords.MAX_COUNT, message.getFlagMask(), value);
+        assignBits(uid, message.getFlagMask(), message.getKeywordMask(), value);
     }
 
-    private void assignBits(long uid, long firstFlagNumber, long mask, boolean value) {
+    void assignBits(long uid, int flagMask, long keywordMask, boolean value) {
+        assignMask(uid, 0, keywordMask, value);
+        assignMask(uid, Keywords.MAX_COUNT, flagMask, value);
+    }
+
+    private void assignMask(long uid, long firstFlagNumber, long mask, boolean value) {
         int offset = (int) (uid % FlagBitmaps.BITMAP_UID_COUNT);
         for (long remainingMask = mask; remainingMask != 0; remainingMask &= remainingMask - 1) {
             long flagNumber = firstFlagNumber + Long.numberOfTrailingZeros(remainingMask);

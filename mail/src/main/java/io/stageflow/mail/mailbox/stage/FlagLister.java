@@ -10,9 +10,17 @@ import io.stageflow.mail.proto.StateQuery;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** Lists the flags of many messages from the {@link FlagIndex}, during one query. It reads no message record. */
+/**
+ * Lists the flags of many messages from the {@link FlagIndex}, during one call of the stage. It reads no message
+ * record.
+ */
 final class FlagLister {
-    /** Bounds a query for scattered UIDs. */
+    interface FlagVisitor {
+        /** Returns whether to list the message. */
+        boolean visitFlags(long uid, int flagMask, long keywordMask);
+    }
+
+    /** Bounds a call for scattered UIDs. */
     private static final int MAX_READ_COUNT = 512;
 
     private static final int WINDOW_SIZE = FlagBitmaps.BITMAP_UID_COUNT;
@@ -37,38 +45,44 @@ final class FlagLister {
         SequenceSet uids = SequenceSet.fromDeltas(request.getUidsList());
         // A loss can have removed the last UIDs, and moved the change number back to the requested one.
         uids.removeRange(reader.folder.getLastUid() + 1, Long.MAX_VALUE);
-        boolean mayHaveLostUids = request.getReplayCount() != state.getReplayCount();
-        if (mayHaveLostUids || request.getChangeNumber() != reader.folder.getChangeNumber()) {
-            uids = reader.removeExpungedUids(uids, mayHaveLostUids);
+        if (request.getReplayCount() != state.getReplayCount()
+                || request.getChangeNumber() != reader.folder.getChangeNumber()) {
+            uids = reader.removeExpungedUids(uids);
         }
-        FlagListing.Builder listing = FlagListing.newBuilder();
-        ByteString.Output listedMasks = ByteString.newOutput();
-        long endUid = addMessages(uids, request.getIncludesModSequences(), listing, listedMasks);
-        uids.removeRange(endUid, Long.MAX_VALUE);
-        return listing.addAllUids(uids.toDeltas())
-                .setFlagMasks(listedMasks.toByteString())
-                .setEndUid(endUid)
-                .build();
+        return listFlags(uids, request.getIncludesModSequences(), (_, _, _) -> true);
     }
 
-    /** Returns the first UID that it has omitted. */
-    private long addMessages(
-            SequenceSet uids,
-            boolean includesModSequences,
-            FlagListing.Builder listing,
-            ByteString.Output listedMasks) {
+    /**
+     * Visits a bounded prefix of {@code uids}, which must all have messages, and lists those that {@code visitor}
+     * accepts.
+     */
+    FlagListing listFlags(SequenceSet uids, boolean includesModSequences, FlagVisitor visitor) {
+        FlagListing.Builder listing = FlagListing.newBuilder();
+        ByteString.Output listedMasks = ByteString.newOutput();
+        SequenceSet listedUids = new SequenceSet();
+        long endUid = Long.MAX_VALUE;
         long previousModSequence = 0;
-        for (SequenceSet.Range range : uids.listRanges()) {
-            for (long uid = range.start(); uid < range.end(); uid++) {
+        for (int rangeIndex = 0; rangeIndex < uids.getRangeCount() && endUid == Long.MAX_VALUE; rangeIndex++) {
+            SequenceSet.Range range = uids.getRange(rangeIndex);
+            long runStartUid = range.start();
+            long uid = range.start();
+            for (; uid < range.end(); uid++) {
                 if (bitmapReadCount + reader.modSequences.getLoadedBlockCount() >= MAX_READ_COUNT) {
-                    return uid;
+                    endUid = uid;
+                    break;
                 }
                 if (uid >= windowStartUid + WINDOW_SIZE) {
                     loadWindow(uid - uid % WINDOW_SIZE);
                 }
-                listedMasks.write(flagMasks[(int) (uid - windowStartUid)]);
+                int index = (int) (uid - windowStartUid);
+                if (!visitor.visitFlags(uid, flagMasks[index], keywordMasks.length == 0 ? 0 : keywordMasks[index])) {
+                    listedUids.addRange(runStartUid, uid);
+                    runStartUid = uid + 1;
+                    continue;
+                }
+                listedMasks.write(flagMasks[index]);
                 if (keywordMasks.length > 0) {
-                    listing.addKeywordMasks(keywordMasks[(int) (uid - windowStartUid)]);
+                    listing.addKeywordMasks(keywordMasks[index]);
                 }
                 if (includesModSequences) {
                     long modSequence = reader.modSequences.getValue(uid);
@@ -76,8 +90,20 @@ final class FlagLister {
                     previousModSequence = modSequence;
                 }
             }
+            listedUids.addRange(runStartUid, uid);
         }
-        return Long.MAX_VALUE;
+        return listing.addAllUids(listedUids.toDeltas())
+                .setFlagMasks(listedMasks.toByteString())
+                .setEndUid(endUid)
+                .build();
+    }
+
+    /** Called by a visitor that has changed the flags of {@code uid}, so that the listing has the new ones. */
+    void replaceFlags(long uid, int flagMask, long keywordMask) {
+        flagMasks[(int) (uid - windowStartUid)] = (byte) flagMask;
+        if (keywordMasks.length > 0) {
+            keywordMasks[(int) (uid - windowStartUid)] = keywordMask;
+        }
     }
 
     private void loadWindow(long startUid) {

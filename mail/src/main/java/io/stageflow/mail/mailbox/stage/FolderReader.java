@@ -57,9 +57,9 @@ class FolderReader {
         this.folderId = folderId;
         this.lacksUidValidity = value == null && !isMailboxOfVersion1(reader, folderId);
         this.folder = Codec.decodeTrusted(FolderState::parseFrom, value).toBuilder();
-        this.messageTable = new MessageTable(reader, folderId, folder);
         this.uidValidity = new FolderUidValidity(reader, folderId, folder);
         this.modSequences = new ModSequenceTable(reader, folderId, folder);
+        this.messageTable = new MessageTable(reader, folderId, folder, modSequences);
         if (folder.getLastUid() + countNewReplays() * FolderUids.REPLAY_UID_GAP > FolderUids.MAX_SKIPPED_UID) {
             folder.setUidValidityOffset(folder.getUidValidityOffset() + countNewReplays())
                     .setReplayCount(reader.getReplayCount());
@@ -95,17 +95,26 @@ class FolderReader {
         }
     }
 
-    /**
-     * Returns those of {@code uids} that still have messages. All of them must once have had one, which with
-     * {@code mayHaveLostUids} can have been in a state that a replay has lost.
-     */
-    final SequenceSet removeExpungedUids(SequenceSet uids, boolean mayHaveLostUids) {
+    /** Returns those of {@code uids} that have messages. None may exceed the folder's last UID. */
+    final SequenceSet removeExpungedUids(SequenceSet uids) {
         if (uids.isEmpty()) {
             return uids;
         }
+        // A range with a former message begins at most one batch before it.
+        SequenceSet remainingUids =
+                removeRangesFrom(Math.max(0, uids.getRange(0).start() - FolderUids.BATCH_SIZE), uids);
+        // A range of skipped UIDs can begin anywhere. If it has any of the remaining UIDs, it has their first.
+        return remainingUids.isEmpty()
+                        || reader.get(messageTable.findEntryKey(
+                                        remainingUids.getRange(0).start()))
+                                != null
+                ? remainingUids
+                : removeRangesFrom(0, remainingUids);
+    }
+
+    /** Returns {@code uids} without at least the expunged ranges that begin at or after {@code startUid}. */
+    private SequenceSet removeRangesFrom(long startUid, SequenceSet uids) {
         SequenceSet expungedUids = new SequenceSet();
-        // A range with a former message begins at most one batch before it. A replay's gap can begin anywhere.
-        long startUid = mayHaveLostUids ? 0 : Math.max(0, uids.getRange(0).start() - FolderUids.BATCH_SIZE);
         long startBlock = startUid / EXPUNGED_BLOCK_SIZE;
         long endBlock = uids.getRange(uids.getRangeCount() - 1).end() / EXPUNGED_BLOCK_SIZE + 1;
         MailboxLayout.EXPUNGED.scanEntries(reader, folderId, startBlock, endBlock, (_, value) -> {
@@ -180,7 +189,7 @@ class FolderReader {
     final Map<MailboxLayout, SequenceBlock> buildLastBlocks() {
         long firstUid = (folder.getLastUid() - 1) / FolderUids.BATCH_SIZE * FolderUids.BATCH_SIZE + 1;
         List<StoredMessage> messages =
-                messageTable.readMessages(SequenceSets.createRange(firstUid, folder.getLastUid() + 1));
+                messageTable.readRecords(SequenceSets.createRange(firstUid, folder.getLastUid() + 1));
         SequenceBlock.Builder sequences = buildBlock(firstUid, messages, StoredMessage::getSequence);
         messages.forEach(message ->
                 extendBounds(sequences.getReceivedEpochDaysBuilder(), StoredMessages.getReceivedEpochDay(message)));

@@ -199,6 +199,17 @@ final class FolderWriter extends FolderReader {
         return changed;
     }
 
+    /** Like {@link #setFlags} for a client's change to other flags, but it leaves the record outdated. */
+    void overrideFlags(long uid, int oldFlagMask, long oldKeywordMask, int flagMask, long keywordMask) {
+        flagIndex.assignBits(uid, oldFlagMask & ~flagMask, oldKeywordMask & ~keywordMask, false);
+        flagIndex.assignBits(uid, flagMask & ~oldFlagMask, keywordMask & ~oldKeywordMask, true);
+        int seenDifference = Integer.signum((flagMask & SystemFlag.SEEN.mask) - (oldFlagMask & SystemFlag.SEEN.mask));
+        folder.setSeenCount(folder.getSeenCount() + seenDifference)
+                .setLastFlagChangeNumber(folder.getChangeNumber() + 1);
+        flaggedUids.add(uid);
+        modSequences.overrideFlags(uid, flagMask, keywordMask, folder.getLastFlagChangeNumber());
+    }
+
     void removeMessage(StoredMessage message) {
         subtractMessage(message);
         state.delete(messageTable.findEntryKey(message.getUid()));

@@ -168,7 +168,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         List<StoredMessage> messages = writer.messageTable.readBatch(command.getUidsList()).stream()
                 .filter(message -> !command.getIsFromImport() || message.getSourceUid() != 0)
                 .toList();
-        FlagChange flagChange = new FlagChange(writer, messages, command, reply);
+        FlagChange flagChange = new FlagChange(state, writer, messages, command, reply);
         switch (command.getActionCase()) {
             case ADD_FLAGS -> flagChange.applyFlags(command.getAddFlags(), (old, given) -> old | given);
             case REPLACE_FLAGS -> flagChange.applyFlags(command.getReplaceFlags(), (_, given) -> given);

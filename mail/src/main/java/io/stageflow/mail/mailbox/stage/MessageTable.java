@@ -11,6 +11,7 @@ import io.stageflow.mail.proto.StoredMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** Finds the entries of one folder's messages by UID, during one call of the stage. */
@@ -21,13 +22,15 @@ final class MessageTable {
     private final KeyValueReader reader;
     private final int folderId;
     private final FolderState.Builder folder;
+    private final ModSequenceTable modSequences;
 
     /** The delivery sequences of the block at {@code decodedFirstUid}. */
     private final long[] decodedSequences = new long[BLOCK_UID_COUNT];
 
     private long decodedFirstUid = -1;
 
-    MessageTable(KeyValueReader reader, int folderId, FolderState.Builder folder) {
+    MessageTable(KeyValueReader reader, int folderId, FolderState.Builder folder, ModSequenceTable modSequences) {
+        this.modSequences = modSequences;
         this.reader = reader;
         this.folderId = folderId;
         this.folder = folder;
@@ -69,7 +72,16 @@ final class MessageTable {
 
     /** Returns those messages of {@code uids} that exist, in ascending order. */
     List<StoredMessage> readMessages(SequenceSet uids) {
-        List<StoredMessage> messages = new ArrayList<>();
+        return readRecords(uids, modSequences::applyFlagOverride);
+    }
+
+    /** Like {@link #readMessages}, but the fields that a change of flags sets may be outdated. */
+    List<StoredMessage> readRecords(SequenceSet uids) {
+        return readRecords(uids, _ -> {});
+    }
+
+    private List<StoredMessage> readRecords(SequenceSet uids, Consumer<StoredMessage.Builder> completeRecord) {
+        List<StoredMessage.Builder> records = new ArrayList<>();
         for (SequenceSet.Range range : uids.listRanges()) {
             long endUid = Math.min(range.end(), folder.getLastUid() + 1);
             for (long uid = range.start(); uid < endUid; ) {
@@ -83,20 +95,21 @@ final class MessageTable {
                         areDeliveries ? MailboxLayout.DELIVERY : MailboxLayout.MESSAGE,
                         numbers.build().toArray(),
                         firstUid,
-                        messages);
+                        records);
             }
         }
-        return messages;
+        // The visitor of a scan must not read other entries.
+        records.forEach(completeRecord);
+        return records.stream().map(StoredMessage.Builder::build).toList();
     }
 
     /**
      * Reads the adjacent entries with the ascending {@code numbers}, which stand for the UIDs from {@code firstUid}.
      */
-    private void readRun(MailboxLayout kind, long[] numbers, long firstUid, List<StoredMessage> messages) {
+    private void readRun(MailboxLayout kind, long[] numbers, long firstUid, List<StoredMessage.Builder> records) {
         KeyValueReader.EntryVisitor visitor =
-                (entryKey, value) -> messages.add(Codec.decodeTrusted(StoredMessage.newBuilder()::mergeFrom, value)
-                        .setUid(firstUid + Arrays.binarySearch(numbers, MailboxLayout.getNumber(entryKey)))
-                        .build());
+                (entryKey, value) -> records.add(Codec.decodeTrusted(StoredMessage.newBuilder()::mergeFrom, value)
+                        .setUid(firstUid + Arrays.binarySearch(numbers, MailboxLayout.getNumber(entryKey))));
         if (numbers.length > 1) {
             kind.scanEntries(reader, folderId, numbers[0], numbers[numbers.length - 1] + 1, visitor);
             return;

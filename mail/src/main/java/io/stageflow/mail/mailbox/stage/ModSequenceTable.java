@@ -9,12 +9,14 @@ import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.ModSequenceBlock;
 import io.stageflow.mail.proto.StateQuery;
+import io.stageflow.mail.proto.StoredMessage;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The mod-sequences (RFC 7162) of one folder during one call of the stage. Each arrival, change of flags and expunge of
@@ -44,6 +46,7 @@ final class ModSequenceTable {
         /** The number of the block's index entry, or 0 if it has none. */
         long indexedValue;
 
+        final FlagOverrides flagOverrides = new FlagOverrides();
         boolean isChanged;
 
         long findMaxValue() {
@@ -56,6 +59,11 @@ final class ModSequenceTable {
     private final FolderState.Builder folder;
     final boolean isEnabled;
     private final NavigableMap<Long, Block> blocksByFirstUid = new TreeMap<>();
+
+    /** Spares consecutive UIDs the lookup in the map. */
+    private @Nullable Block recentBlock;
+
+    private long recentFirstUid;
 
     /** Raises all values in {@code folder} if the partition has had a replay since it was stored. */
     ModSequenceTable(KeyedView reader, int folderId, FolderState.Builder folder) {
@@ -112,7 +120,20 @@ final class ModSequenceTable {
             folder.setHighestModSequence(folder.getHighestModSequence() + 1);
             Block block = getBlock(uid);
             block.values[(int) (uid % BLOCK_UID_COUNT)] = folder.getHighestModSequence();
+            block.flagOverrides.removeOverride((int) (uid % BLOCK_UID_COUNT));
             block.isChanged = true;
+        }
+    }
+
+    /** Like {@link #assignNextValue}, for a change of flags that does not write the message's record. */
+    void overrideFlags(long uid, int flagMask, long keywordMask, long changeNumber) {
+        assignNextValue(uid);
+        getBlock(uid).flagOverrides.addOverride((int) (uid % BLOCK_UID_COUNT), flagMask, keywordMask, changeNumber);
+    }
+
+    void applyFlagOverride(StoredMessage.Builder record) {
+        if (isEnabled) {
+            getBlock(record.getUid()).flagOverrides.applyOverride((int) (record.getUid() % BLOCK_UID_COUNT), record);
         }
     }
 
@@ -155,6 +176,7 @@ final class ModSequenceTable {
             return;
         }
         blocksByFirstUid.values().removeIf(block -> !block.isChanged);
+        recentBlock = null;
         long previousLastFirstUid = folder.getLastModSequenceBlock().getFirstUid();
         long lastFirstUid = Math.max(previousLastFirstUid, blocksByFirstUid.lastKey());
         if (lastFirstUid > previousLastFirstUid && folder.hasLastModSequenceBlock()) {
@@ -168,6 +190,7 @@ final class ModSequenceTable {
             }
         });
         blocksByFirstUid.clear();
+        recentBlock = null;
     }
 
     private void writeBlock(KeyValueTransaction state, long firstUid, Block block) {
@@ -183,7 +206,12 @@ final class ModSequenceTable {
     }
 
     private Block getBlock(long uid) {
-        return blocksByFirstUid.computeIfAbsent(uid - uid % BLOCK_UID_COUNT, this::readBlock);
+        long firstUid = uid - uid % BLOCK_UID_COUNT;
+        if (recentBlock == null || recentFirstUid != firstUid) {
+            recentBlock = blocksByFirstUid.computeIfAbsent(firstUid, this::readBlock);
+            recentFirstUid = firstUid;
+        }
+        return recentBlock;
     }
 
     private Block readBlock(long firstUid) {
@@ -200,6 +228,7 @@ final class ModSequenceTable {
 
     private static Block decodeBlock(ModSequenceBlock encoded) {
         Block block = new Block();
+        block.flagOverrides.decodeOverrides(encoded.getFlagOverridesList());
         long value = 0;
         for (int index = 0; index < encoded.getDeltasCount(); index++) {
             value += encoded.getDeltas(index);
@@ -220,6 +249,7 @@ final class ModSequenceTable {
                 previousValue = block.values[index];
             }
         }
-        return encoded.build();
+        return encoded.addAllFlagOverrides(block.flagOverrides.encodeOverrides())
+                .build();
     }
 }

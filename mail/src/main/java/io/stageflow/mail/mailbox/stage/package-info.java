@@ -16,7 +16,8 @@
  * adds the command that sets a floor for a UIDVALIDITY.
  *
  * <p>Version 4 starts where {@code MailboxVersions.hasVersion4} is true. It assigns mod-sequences
- * ({@code ModSequenceTable}), and opens a folder with one command ({@code FolderOpener}).
+ * ({@code ModSequenceTable}), opens a folder with one command ({@code FolderOpener}), and changes the flags of many
+ * messages without their records ({@code FlagOverrides}).
  *
  * <p>Version 4 records a large COPY or MOVE before its first batch ({@code RecordedTransfers}), and each imported file
  * ({@code ImportedFileTable}) instead of the absent source UIDs. It replaces fallback verdicts (see

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
@@ -145,6 +146,10 @@ class ModSequenceFaultTest {
         } else {
             command.getReplaceFlagsBuilder().setFlagMask(random.nextInt(32));
         }
+        if (command.hasReplaceFlags() && command.getUids(0) % 3 == 0) {
+            SequenceSet uids = SequenceSets.createRange(command.getUids(0), command.getUids(0) + MAX_UID / 2);
+            command.clearUids().getBulkBuilder().addAllUids(uids.toDeltas());
+        }
         String mailbox = MAILBOXES.get(random.nextInt(MAILBOXES.size()));
         cluster.scheduleClient(
                 duration,
@@ -168,6 +173,7 @@ class ModSequenceFaultTest {
                     }
                     lastListings.put(mailbox, later);
                     try {
+                        assertCountsMatchRecords(later);
                         if (later.getUidValidity() == earlier.getUidValidity()) {
                             compareListings(earlier, later, modified);
                         }
@@ -175,6 +181,16 @@ class ModSequenceFaultTest {
                         violations.add(violation);
                     }
                 }));
+    }
+
+    /** A bulk change derives the counts from the bitmaps, and an expunge from the records. */
+    private static void assertCountsMatchRecords(MailboxReply listing) {
+        if (listing.getState().getMessageCount() == listing.getMessagesCount()) {
+            assertThat(listing.getMessagesList().stream()
+                            .filter(SystemFlag.SEEN::isSetOn)
+                            .count())
+                    .isEqualTo(listing.getState().getSeenCount());
+        }
     }
 
     private void compareListings(MailboxReply earlier, MailboxReply later, MailboxReply modified) {
