@@ -6,9 +6,9 @@ import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mime.HeaderExcerpt;
 import io.stageflow.mail.sort.KeyColumn;
 import io.stageflow.mail.sort.ReferenceThreads;
+import io.stageflow.mail.sort.RowSorter;
 import io.stageflow.mail.sort.SortKey;
 import io.stageflow.mail.sort.ThreadForest;
-import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.util.EnumSet;
@@ -26,6 +26,8 @@ final class SortCommand {
 
     /** A batch of records, and the keys of a block before they are packed. */
     private static final int READER_BYTES = 2 * FolderUids.BATCH_SIZE * HeaderExcerpt.MAX_SIZE_BYTES;
+
+    private static final int TEXT_BUFFER_LENGTH = 8192;
 
     private final ImapContext context;
     private final ImapConnection connection;
@@ -50,19 +52,22 @@ final class SortCommand {
 
     void writeSortedMessages() throws IOException {
         Map<SortKey, Boolean> isReversedByKey = readCriteria();
-        int[] rows = orderMatches(isReversedByKey.keySet(), BYTES_PER_ROW, columns -> {
-            IntComparator order = null;
-            for (var column : isReversedByKey.entrySet()) {
-                IntComparator ascending = columns.apply(column.getKey())::compareRows;
-                IntComparator next = column.getValue() ? ascending.reversed() : ascending;
-                order = order == null ? next : order.thenComparing(next);
-            }
-            return KeyColumn.sortRows(uidsByRow.size(), Objects.requireNonNull(order));
-        });
-        connection.writeText("* SORT");
+        int[] rows = orderMatches(
+                isReversedByKey.keySet(),
+                BYTES_PER_ROW,
+                columns -> RowSorter.sortRows(
+                        uidsByRow.size(),
+                        isReversedByKey.entrySet().stream()
+                                .map(entry -> new RowSorter.Criterion(columns.apply(entry.getKey()), entry.getValue()))
+                                .toList()));
+        StringBuilder text = new StringBuilder("* SORT");
         for (int row : rows) {
-            connection.writeText(" " + getNumber(row));
+            if (text.append(' ').append(getNumber(row)).length() >= TEXT_BUFFER_LENGTH) {
+                connection.writeText(text.toString());
+                text.setLength(0);
+            }
         }
+        connection.writeText(text.toString());
         connection.writeLine(maxModSequence == 0 ? "" : " (MODSEQ " + maxModSequence + ")"); // RFC 7162 3.1.9.
     }
 

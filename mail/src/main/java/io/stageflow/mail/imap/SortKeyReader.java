@@ -19,6 +19,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
@@ -35,7 +36,7 @@ final class SortKeyReader {
 
     /** Has a row for each UID, which is valid if {@code knownRows} has it. Neither changes. */
     record Block(BitSet knownRows, KeyColumn values) {
-        static final Block EMPTY = new Block(new BitSet(), new KeyColumn(0, 0));
+        static final Block EMPTY = new Block(new BitSet(), KeyColumn.createColumn(SortKey.SIZE, 0));
     }
 
     /** The UID of each row of the columns. */
@@ -62,7 +63,7 @@ final class SortKeyReader {
         this.cache = connection.resources.fetchCache;
         this.needsHeaders = keys.stream().anyMatch(SortKey::needsHeader);
         this.uids = new LongArrayList(maxRowCount);
-        keys.forEach(key -> columns.put(key, new KeyColumn(maxRowCount, maxRowCount * key.estimatedBytes)));
+        keys.forEach(key -> columns.put(key, KeyColumn.createColumn(key, maxRowCount)));
     }
 
     /**
@@ -73,13 +74,13 @@ final class SortKeyReader {
         BitSet rows = new BitSet();
         long firstUid = 0;
         for (SequenceSet.Range range : selectedUids.listRanges()) {
-            for (long uid = range.start(); uid < range.end(); uid++) {
+            for (long uid = range.start(); uid < range.end(); uid = firstUid + BLOCK_UID_COUNT) {
                 if (uid - firstUid >= BLOCK_UID_COUNT) {
                     addBlock(firstUid, rows, sizeListener);
                     firstUid = uid - uid % BLOCK_UID_COUNT;
                     rows.clear();
                 }
-                rows.set((int) (uid - firstUid));
+                rows.set((int) (uid - firstUid), (int) Math.min(range.end() - firstUid, BLOCK_UID_COUNT));
             }
         }
         addBlock(firstUid, rows, sizeListener);
@@ -88,11 +89,21 @@ final class SortKeyReader {
     private void addBlock(long firstUid, BitSet rows, LongConsumer sizeListener) throws IOException {
         Map<SortKey, Block> blocks = loadBlocks(firstUid, rows);
         blocks.values().forEach(block -> rows.and(block.knownRows()));
-        rows.stream().forEach(row -> uids.add(firstUid + row));
-        columns.forEach((key, column) -> {
-            KeyColumn values = blocks.getOrDefault(key, Block.EMPTY).values();
-            rows.stream().forEach(row -> column.copyValue(values, row));
-        });
+        for (int startRow = rows.nextSetBit(0); startRow >= 0; ) {
+            int endRow = rows.nextClearBit(startRow);
+            for (int row = startRow; row < endRow; row++) {
+                uids.add(firstUid + row);
+            }
+            for (var column : columns.entrySet()) {
+                column.getValue()
+                        .copyValues(
+                                blocks.getOrDefault(column.getKey(), Block.EMPTY)
+                                        .values(),
+                                startRow,
+                                endRow);
+            }
+            startRow = rows.nextSetBit(endRow);
+        }
         sizeListener.accept(
                 columns.values().stream().mapToLong(KeyColumn::getSizeBytes).sum());
         TimeSlice.yieldIfExpired();
@@ -104,7 +115,9 @@ final class SortKeyReader {
         for (SortKey key : columns.keySet()) {
             Block block = cache.sortKeys.asMap().getOrDefault(createId(key, firstUid), Block.EMPTY);
             blocks.put(key, block);
-            rows.stream().filter(row -> !block.knownRows().get(row)).forEach(missingRows::set);
+            BitSet unknownRows = (BitSet) rows.clone();
+            unknownRows.andNot(block.knownRows());
+            missingRows.or(unknownRows);
         }
         if (missingRows.isEmpty()) {
             return blocks;
@@ -118,7 +131,7 @@ final class SortKeyReader {
             computeValues(folder.readMessages(batch, needsHeaders).getMessagesList(), valuesByKey);
         }
         valuesByKey.forEach((key, valuesByUid) -> {
-            Block block = extendBlock(blocks.getOrDefault(key, Block.EMPTY), firstUid, valuesByUid);
+            Block block = extendBlock(key, blocks.getOrDefault(key, Block.EMPTY), firstUid, valuesByUid);
             blocks.put(key, block);
             if (!hasUnreadableBody) {
                 cache.sortKeys.put(createId(key, firstUid), block);
@@ -127,15 +140,17 @@ final class SortKeyReader {
         return blocks;
     }
 
-    private static Block extendBlock(Block block, long firstUid, Map<Long, byte[]> valuesByUid) {
+    private static Block extendBlock(SortKey key, Block block, long firstUid, Map<Long, byte[]> valuesByUid) {
         BitSet knownRows = (BitSet) block.knownRows().clone();
         valuesByUid.keySet().forEach(uid -> knownRows.set((int) (uid - firstUid)));
-        KeyColumn values = new KeyColumn(knownRows.length(), 0);
+        KeyColumn values = KeyColumn.createColumn(key, knownRows.length());
         for (int row = 0; row < knownRows.length(); row++) {
             if (block.knownRows().get(row)) {
-                values.copyValue(block.values(), row);
+                values.copyValues(block.values(), row, row + 1);
+            } else if (knownRows.get(row)) {
+                values.addValue(Objects.requireNonNull(valuesByUid.get(firstUid + row)));
             } else {
-                values.addValue(valuesByUid.getOrDefault(firstUid + row, new byte[0]));
+                values.addPlaceholder();
             }
         }
         values.trimCapacity();

@@ -124,6 +124,6 @@ public final class MessageKeys {
     }
 
     private static byte[] encodeNumber(long number) {
-        return ByteBuffer.allocate(Long.BYTES).putLong(number ^ Long.MIN_VALUE).array();
+        return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
     }
 }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * The REFERENCES algorithm of RFC 5256, without recursion. The nodes below {@code rowCount} are the messages, and the
@@ -19,20 +20,21 @@ public final class ReferenceThreads {
 
     private static final int NONE = ThreadForest.NONE;
 
-    private final KeyColumn links;
+    private final BytesColumn links;
     private final int rowCount;
     private final int[] rowsByDate;
     private final IntList parents = new IntArrayList();
 
-    private ReferenceThreads(KeyColumn dates, KeyColumn links) {
+    private ReferenceThreads(KeyColumn dates, BytesColumn links) {
         this.links = links;
         this.rowCount = links.getRowCount();
-        this.rowsByDate = KeyColumn.sortRows(rowCount, dates::compareRows);
+        this.rowsByDate =
+                RowSorter.sortRows(rowCount, List.of(new RowSorter.Criterion(dates, /* isReversed= */ false)));
     }
 
     /** The columns have the messages in the order of their sequence numbers. */
     public static ThreadForest buildThreads(KeyColumn dates, KeyColumn links) {
-        ReferenceThreads threads = new ReferenceThreads(dates, links);
+        ReferenceThreads threads = new ReferenceThreads(dates, (BytesColumn) links);
         threads.linkReferences();
         threads.pruneDummies();
         threads.mergeSubjects();

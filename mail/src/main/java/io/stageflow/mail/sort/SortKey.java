@@ -1,6 +1,6 @@
 package io.stageflow.mail.sort;
 
-/** What a message is ordered by. {@link MessageKeys} encodes each so that unsigned bytes compare as the values do. */
+/** What a message is ordered by. {@link MessageKeys} encodes a text so that unsigned bytes compare as the values do. */
 public enum SortKey {
     ARRIVAL(Long.BYTES),
     SIZE(Long.BYTES),
@@ -18,6 +18,10 @@ public enum SortKey {
 
     SortKey(int estimatedBytes) {
         this.estimatedBytes = estimatedBytes;
+    }
+
+    boolean isNumeric() {
+        return this == ARRIVAL || this == SIZE || this == DATE;
     }
 
     public boolean needsHeader() {
