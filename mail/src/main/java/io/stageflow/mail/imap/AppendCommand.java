@@ -1,6 +1,7 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.graph.Source;
@@ -15,8 +16,10 @@ import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.client.AppendRefusals;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.mailbox.client.MessageUploads;
+import io.stageflow.mail.mailbox.client.OpenedFolder;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FlagSet;
+import io.stageflow.mail.proto.FolderOpening;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
@@ -59,13 +62,14 @@ final class AppendCommand {
                     + context.settings().maxMessageSizeBytes() + " bytes");
         }
         // These checks only spare the client a needless upload.
-        client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_TARGET);
+        if (reader.isLiteralSynchronizing() || sizeBytes > Body.CHUNK_SIZE_BYTES) {
+            client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_TARGET);
+        }
         FolderCommands.checkQuota(client, account, () -> sizeBytes);
         Source<Envelope> source = context.runtime().getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE);
         Upload<Envelope> upload = awaitAdmission(source, account.mailbox(), sizeBytes);
         long appendId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         boolean isConditional = account.quotaBytes() > 0 || flags.getKeywordsCount() > 0;
-        int folderId;
         MailboxReply target;
         try {
             reader.startLiteral();
@@ -75,12 +79,12 @@ final class AppendCommand {
             if (!isUploaded) {
                 throw ImapException.createNo(NOT_STORED_TEXT);
             }
-            folderId = client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_TARGET);
-            target = prepareFolder(client, folderId, flags, isConditional);
+            target = prepareFolder(client, folderName, flags, isConditional);
         } catch (IOException | RuntimeException failure) {
             upload.abort();
             throw failure;
         }
+        int folderId = target.getFolderId();
         MailboxCommand.Builder command = MessageUploads.createCommand(folderId, folderName, target)
                 .setIsConditionalAppend(isConditional)
                 .setQuotaBytes(account.quotaBytes());
@@ -106,15 +110,23 @@ final class AppendCommand {
                 + ", queued as " + queueId;
     }
 
-    /** Returns the folder's state before the message. */
+    /** Returns the folder's id and its state before the message. */
     private static MailboxReply prepareFolder(
-            MailboxClient client, int folderId, FlagSet flags, boolean isConditional) {
-        MailboxCommand.Builder command = MailboxCommand.newBuilder()
-                .setFolderId(folderId)
-                .setAddFlags(flags)
-                .setIsConditionalAppend(true);
+            MailboxClient client, String folderName, FlagSet flags, boolean isConditional) {
         try {
-            return isConditional ? client.executeCommand(command) : client.readState(folderId);
+            if (!isConditional) {
+                OpenedFolder opened = OpenedFolder.openFolder(
+                        client, FolderOpening.newBuilder().setName(folderName).build());
+                return opened.reply().toBuilder().setFolderId(opened.folderId()).build();
+            }
+            int folderId = client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_TARGET);
+            MailboxCommand.Builder command = MailboxCommand.newBuilder()
+                    .setFolderId(folderId)
+                    .setAddFlags(flags)
+                    .setIsConditionalAppend(true);
+            return client.executeCommand(command).toBuilder()
+                    .setFolderId(folderId)
+                    .build();
         } catch (MailboxException rejection) {
             throw rejection.describeAsTarget();
         }

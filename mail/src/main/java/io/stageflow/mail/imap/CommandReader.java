@@ -188,9 +188,14 @@ final class CommandReader {
         return Long.parseLong(literal.group(1));
     }
 
+    /** Whether the client waits for {@link #startLiteral} before it sends the literal. */
+    boolean isLiteralSynchronizing() {
+        return !line.endsWith("+}");
+    }
+
     /** Asks the client for the literal. The caller reads its bytes and then calls {@link #readNextLine}. */
     void startLiteral() throws IOException {
-        if (!line.endsWith("+}")) {
+        if (isLiteralSynchronizing()) {
             connection.writeLine("+ Ready");
         }
     }

@@ -155,7 +155,7 @@ class ConcurrentFolderChangeTest {
 
     @Test
     void appendDoesNotConfirmAMessageWhoseFolderWasDeletedBeforeItArrived() throws IOException {
-        fixture.requests.interceptQuery(query -> query.hasState() && query.getFolderId() > 2, sendRequest -> {
+        fixture.requests.interceptQuery(StateQuery::hasOpening, sendRequest -> {
             CompletableFuture<byte[]> reply = sendRequest.get();
             otherClient.runCommand("DELETE Old");
             return reply;
