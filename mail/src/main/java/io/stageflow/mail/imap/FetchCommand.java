@@ -17,25 +17,20 @@ import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * FETCH. It opens the bodies of a window of messages together, so that their reads share requests. It locates the items
- * of a message, and then streams them a chunk at a time.
- */
+/** FETCH. It locates the items of a message, and then streams them a chunk at a time. */
 final class FetchCommand {
-    private static final int WINDOW_BYTES = MessageContent.MAX_BUFFER_BYTES;
     /** The estimated heap size of a {@code StoredMessage}. */
     private static final int RECORD_BYTES = 256;
     /** A resynchronization reads only records, and waits for each batch in turn. These fit an account's base share. */
@@ -58,7 +53,6 @@ final class FetchCommand {
     private final SelectedFolder folder;
     private final Set<String> itemNames = new LinkedHashSet<>();
     private final List<BodySection> sections = new ArrayList<>();
-    private final ArrayDeque<MessageContent> window = new ArrayDeque<>();
     private final List<StoredMessage> sentUnseenMessages = new ArrayList<>();
     private long recordsBytes;
     private long structureBytes;
@@ -123,9 +117,11 @@ final class FetchCommand {
 
     /** Returns the number of messages that still existed. */
     private long writeAll(SequenceSet numbers) throws IOException {
-        return usesFlagListings(numbers)
-                ? new FlagFetch(connection, folder, itemNames).writeMessages(numbers)
-                : writeBatches(folder.view.iterateUidBatches(numbers, selectBatchSize()));
+        if (usesFlagListings(numbers)) {
+            return new FlagFetch(connection, folder, itemNames).writeMessages(numbers);
+        }
+        Iterator<List<Long>> batches = folder.view.iterateUidBatches(numbers, selectBatchSize());
+        return batches.hasNext() ? writeBatches(readBatch(batches.next()), batches) : 0;
     }
 
     /** Returns nothing, and writes no message, if the folder has changed since its last synchronization. */
@@ -134,18 +130,40 @@ final class FetchCommand {
             return new FlagFetch(connection, folder, itemNames).writeMessagesIfCurrent(numbers);
         }
         Iterator<List<Long>> batches = folder.view.iterateUidBatches(numbers, selectBatchSize());
-        OptionalInt firstCount = fetchBatchIfCurrent(batches.next());
-        return firstCount.isEmpty()
-                ? OptionalLong.empty()
-                : OptionalLong.of(firstCount.getAsInt() + writeBatches(batches));
+        MailboxReply firstReply;
+        try {
+            firstReply = readBatch(batches.next());
+        } catch (MailboxException rejection) {
+            throw SelectedFolder.createSelectionFailure(rejection);
+        }
+        return folder.isCurrent(firstReply) ? OptionalLong.of(writeBatches(firstReply, batches)) : OptionalLong.empty();
     }
 
-    private long writeBatches(Iterator<List<Long>> batches) throws IOException {
+    private long writeBatches(MailboxReply firstReply, Iterator<List<Long>> laterBatches) throws IOException {
+        FetchWindow window = new FetchWindow(connection, bodyReader, readsBodies, this::createContent);
+        // Only the batches of a download are small enough to hold two. Setting Seen would outdate the next one's state.
+        boolean readsAhead = !sections.isEmpty() && !readsExcerpts && !setsSeen;
         long writtenCount = 0;
-        while (batches.hasNext()) {
-            writtenCount += writeBatch(readBatch(batches.next()));
+        for (MailboxReply reply = firstReply; ; ) {
+            List<Long> batch = laterBatches.hasNext() ? laterBatches.next() : List.of();
+            CompletableFuture<MailboxReply> nextReply = readsAhead && !batch.isEmpty()
+                    ? folder.startRequest(client -> client.readMessages(folder.folderId, batch))
+                    : null;
+            window.startBatch(reply, nextReply);
+            writtenCount += writeBatch(reply, window);
+            if (batch.isEmpty()) {
+                return writtenCount;
+            }
+            reply = nextReply == null ? readBatch(batch) : folder.recordReply(folder.finishRequest(nextReply));
         }
-        return writtenCount;
+    }
+
+    private MessageContent createContent(StoredMessage message) {
+        MessageContent content = new MessageContent(message, readsOnlyHeaders, bodyReader, cache);
+        if (readsOnlyBodyStructures) {
+            content.findFormattedStructure();
+        }
+        return content;
     }
 
     /** A partition without mod-sequences may have a leader of release b4d3e84c, which lacks that query. */
@@ -195,16 +213,6 @@ final class FetchCommand {
         return name;
     }
 
-    /** Returns nothing, and writes no message, if the folder has changed since its last synchronization. */
-    private OptionalInt fetchBatchIfCurrent(List<Long> batch) throws IOException {
-        try {
-            MailboxReply reply = readBatch(batch);
-            return folder.isCurrent(reply) ? OptionalInt.of(writeBatch(reply)) : OptionalInt.empty();
-        } catch (MailboxException rejection) {
-            throw SelectedFolder.createSelectionFailure(rejection);
-        }
-    }
-
     private MailboxReply readBatch(List<Long> batch) throws IOException {
         recordsBytes = (long) batch.size() * (RECORD_BYTES + (readsExcerpts ? HeaderExcerpt.MAX_SIZE_BYTES : 0));
         if (recordsBytes > SessionMemory.UNRESERVED_BYTES && connection.resources.isCommandMemoryScarce()) {
@@ -217,15 +225,15 @@ final class FetchCommand {
     }
 
     /** Returns the number of messages that still existed. A message gets the Seen flag only after it was sent. */
-    private int writeBatch(MailboxReply reply) throws IOException {
+    private int writeBatch(MailboxReply reply, FetchWindow window) throws IOException {
         if (announcesSeenEarly() && !reply.getMessagesList().stream().allMatch(SystemFlag.SEEN::isSetOn)) {
             itemNames.add("FLAGS");
         }
         int writtenCount;
         try {
-            writtenCount = writeMessages(reply);
+            writtenCount = writeMessages(reply, window);
         } catch (RuntimeException failure) {
-            window.clear();
+            window.discardContents();
             storeSeenFlags(reply.getState());
             throw failure;
         }
@@ -264,37 +272,16 @@ final class FetchCommand {
         sentUnseenMessages.clear();
     }
 
-    private int writeMessages(MailboxReply reply) throws IOException {
+    private int writeMessages(MailboxReply reply, FetchWindow window) throws IOException {
         int writtenCount = 0;
-        long windowBytes = 0;
-        for (StoredMessage message : reply.getMessagesList()) {
-            MessageContent content = new MessageContent(message, readsOnlyHeaders, bodyReader, cache);
-            if (readsOnlyBodyStructures) {
-                content.findFormattedStructure();
-            }
-            long bufferBytes = readsBodies ? content.estimateBufferBytes() : 0;
-            if (windowBytes + bufferBytes > WINDOW_BYTES) {
-                writtenCount += writeWindow(reply.getState(), windowBytes, readsBodies);
-                windowBytes = 0;
-            }
-            window.add(content);
-            windowBytes += bufferBytes;
-        }
-        return writtenCount + writeWindow(reply.getState(), windowBytes, readsBodies);
-    }
-
-    private int writeWindow(FolderState state, long windowBytes, boolean readsBodies) throws IOException {
-        if (readsBodies) {
-            connection.reserveContentMemory(windowBytes, () -> window.forEach(MessageContent::dropBuffers));
-            MessageContent.openBodies(window, bodyReader);
-        }
-        int writtenCount = 0;
-        for (; !window.isEmpty(); window.remove()) {
-            Response response = prepareResponse(window.element(), readsBodies);
+        for (int index = 0; index < reply.getMessagesCount(); index++) {
+            MessageContent content = window.openContent();
+            Response response = prepareResponse(content, readsBodies);
             if (response != null) {
-                writeResponse(state, window.element(), response);
+                writeResponse(reply.getState(), content, response);
                 writtenCount++;
             }
+            window.removeContent();
         }
         return writtenCount;
     }

@@ -249,7 +249,7 @@ final class ImapSession implements Runnable {
                 reader.expectEnd();
                 if (name.equals("CLOSE") && !folder.isReadOnly) {
                     recordExpunge(name);
-                    folder.expungeAtClose();
+                    new ExpungeCommand(folder).expungeAtClose();
                 }
                 selected = null;
                 modSequences.endSelection();

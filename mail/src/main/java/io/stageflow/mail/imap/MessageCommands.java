@@ -35,7 +35,7 @@ record MessageCommands(
             case "EXPUNGE" -> {
                 reader.expectEnd();
                 folder.requireWritable();
-                folder.client.expungeDeleted(folder.folderId, uids);
+                new ExpungeCommand(folder).expungeDeleted(uids);
             }
             default -> throw ImapException.createBad("The UID command is unknown");
         }

@@ -83,13 +83,13 @@ final class MessageContent {
         return formattedStructure != null ? formattedStructure.length() : Math.min(2 * getEnd(), MAX_BUFFER_BYTES);
     }
 
-    /** Starts the reads of {@code contents} together, so that they share requests. */
+    /** Starts the missing reads of {@code contents} together, so that they share requests. */
     static void openBodies(Collection<MessageContent> contents, BodyReader bodyReader) {
         List<MessageContent> wholeContents = new ArrayList<>();
         for (MessageContent content : contents) {
             if (content.hasExcerpt() || content.omitsAttachments) {
                 var _ = content.openBody();
-            } else if (content.formattedStructure == null) {
+            } else if (content.formattedStructure == null && content.body == null) {
                 wholeContents.add(content);
             }
         }

@@ -17,7 +17,8 @@ import java.util.function.Consumer;
 
 /**
  * The blocking output of one session. The channel gets the next slice only after the socket has taken the previous one,
- * so a client that does not read holds one slice outside the session's {@link SessionMemory}.
+ * and the session fills one slice meanwhile. A client that does not read therefore holds two slices outside the
+ * session's {@link SessionMemory}.
  */
 final class ResponseWriter {
     private static final int SLICE_SIZE_BYTES = 32 * 1024;
@@ -38,7 +39,11 @@ final class ResponseWriter {
     /** The unsent rest of what {@link #writeRange} has read. */
     private ByteBuffer content = NO_BYTES;
 
+    /** The last write that the session has not waited for. */
+    private CompletableFuture<ChannelFuture> previousWrite;
+
     ResponseWriter(Channel channel, SessionMemory memory) {
+        this.previousWrite = CompletableFuture.completedFuture(channel.newSucceededFuture());
         this.channel = channel;
         this.memory = memory;
     }
@@ -93,7 +98,10 @@ final class ResponseWriter {
     void flushOutput() throws IOException {
         if (output.isReadable()) {
             awaitWrite(sendSlices(NO_BYTES), memory::suspendContent);
+        } else if (!previousWrite.join().isSuccess()) {
+            awaitWrite(previousWrite.join(), memory::suspendContent);
         }
+        takeOutput().release();
     }
 
     /**
@@ -102,10 +110,11 @@ final class ResponseWriter {
      */
     CompletableFuture<ChannelFuture> startFlush(Consumer<Boolean> onAttempt) {
         ByteBuf bytes = takeOutput();
+        // The event loop runs its tasks in order, so this one is complete in the task below.
+        CompletableFuture<ChannelFuture> earlierWrite = previousWrite;
         return CompletableFuture.supplyAsync(
                 () -> {
-                    ChannelFuture written =
-                            bytes.isReadable() ? channel.writeAndFlush(bytes) : channel.newSucceededFuture();
+                    ChannelFuture written = bytes.isReadable() ? channel.writeAndFlush(bytes) : earlierWrite.join();
                     onAttempt.accept(written.isSuccess());
                     return written;
                 },
@@ -135,11 +144,20 @@ final class ResponseWriter {
         memory.suspendContent();
     }
 
+    /** Consumes some or none of {@code bytes}, and returns the write that must finish before the next call. */
     private ChannelFuture offerBytes(ByteBuffer bytes) {
-        if (output.readableBytes() + bytes.remaining() >= SLICE_SIZE_BYTES) {
+        if (output.readableBytes() + bytes.remaining() < SLICE_SIZE_BYTES) {
+            output.writeBytes(bytes);
+            return channel.newSucceededFuture();
+        }
+        if (!previousWrite.join().isSuccess()) {
+            return previousWrite.join();
+        }
+        if (bytes.remaining() > SLICE_SIZE_BYTES) {
             return sendSlices(bytes);
         }
-        output.writeBytes(bytes);
+        ByteBuf slice = takeSlice(bytes);
+        previousWrite = CompletableFuture.supplyAsync(() -> channel.writeAndFlush(slice), channel.eventLoop());
         return channel.newSucceededFuture();
     }
 
@@ -163,7 +181,7 @@ final class ResponseWriter {
         ByteBuf slice = channel.alloc().directBuffer(output.readableBytes() + length);
         if (output.isReadable()) {
             slice.writeBytes(output);
-            takeOutput().release();
+            output.clear();
         }
         slice.writeBytes(bytes.slice(bytes.position(), length));
         bytes.position(bytes.position() + length);

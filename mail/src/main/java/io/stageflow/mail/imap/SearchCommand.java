@@ -145,8 +145,7 @@ final class SearchCommand {
             return false;
         }
         MailSearch.StartedSearch search = startSearch(firstCondition);
-        CompletableFuture<?> blocks =
-                folder.prefetchSequenceBlocks(context.runtime().getKeyedClient());
+        CompletableFuture<?> blocks = folder.prefetchSequenceBlocks();
         List<Long> newestUids = folder.view
                 .iterateUidBatches(
                         SequenceSets.createRange(

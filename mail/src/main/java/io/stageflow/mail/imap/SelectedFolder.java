@@ -1,7 +1,6 @@
 package io.stageflow.mail.imap;
 
 import com.google.protobuf.ByteString;
-import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.FolderUids;
@@ -21,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -136,11 +137,27 @@ final class SelectedFolder {
     }
 
     /** Fills the cache of {@link #getSequenceBlocks} on another thread. After a failure, that method reads them. */
-    CompletableFuture<?> prefetchSequenceBlocks(KeyedClient keyedClient) {
-        MailboxClient concurrentClient = new MailboxClient(keyedClient, client.mailbox(), client.uidValidity());
+    CompletableFuture<?> prefetchSequenceBlocks() {
         long lastUid = state.getLastUid();
-        return CompletableFuture.runAsync(
-                () -> loadSequenceBlocks(concurrentClient, lastUid), Thread::startVirtualThread);
+        return startRequest(concurrentClient -> loadSequenceBlocks(concurrentClient, lastUid));
+    }
+
+    /** Runs {@code request} on another thread. */
+    <T> CompletableFuture<T> startRequest(Function<MailboxClient, T> request) {
+        connection.resources.admission.load.recordOperation();
+        MailboxClient concurrentClient = new MailboxClient(
+                ((SessionKeyedClient) client.keyedClient()).delegate(), client.mailbox(), client.uidValidity());
+        return CompletableFuture.supplyAsync(() -> request.apply(concurrentClient), Thread::startVirtualThread);
+    }
+
+    /** Waits for a result of {@link #startRequest}, and throws as the methods of {@link #client} do. */
+    <T> T finishRequest(CompletableFuture<T> result) {
+        connection.awaitMailbox(result);
+        try {
+            return result.join();
+        } catch (CompletionException failure) {
+            throw failure.getCause() instanceof MailboxException rejection ? rejection : failure;
+        }
     }
 
     private List<ByteString> loadSequenceBlocks(MailboxClient reader, long lastUid) {
@@ -264,17 +281,6 @@ final class SelectedFolder {
     /** Includes the messages that the session has not been told about. */
     static SequenceSet createAllUids() {
         return SequenceSets.createRange(1, Long.MAX_VALUE);
-    }
-
-    /** Expunges the messages that have the Deleted flag. A folder that another session has deleted has none. */
-    void expungeAtClose() {
-        try {
-            client.expungeDeleted(folderId, createAllUids());
-        } catch (MailboxException rejection) {
-            if (rejection.getStatus() != MailboxReply.Status.NO_SUCH_FOLDER) {
-                throw rejection;
-            }
-        }
     }
 
     /** Returns the messages of the view that no longer exist now. */

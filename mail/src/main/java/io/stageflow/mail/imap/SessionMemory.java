@@ -83,11 +83,16 @@ final class SessionMemory {
         commandBytes = sizeBytes;
     }
 
+    /** If this waits, it first runs {@code dropBuffers}, because the command may have read ahead. */
     void reserveContentMemory(long sizeBytes, Runnable dropBuffers) {
         releaseContentLease();
         this.contentBytes = Math.max(sizeBytes, MIN_CONTENT_BYTES);
         this.dropBuffers = dropBuffers;
-        resumeContent();
+        var grant = resources.contentMemory.acquire(owner, contentBytes);
+        if (!grant.isDone()) {
+            dropBuffers.run();
+        }
+        contentLease = grant.join();
     }
 
     void releaseAll() {

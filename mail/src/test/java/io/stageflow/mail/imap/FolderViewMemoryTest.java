@@ -48,7 +48,10 @@ class FolderViewMemoryTest {
             otherClient.runCommand("LOGIN " + ImapFixture.USER + " " + ImapFixture.PASSWORD);
             otherClient.runCommand("EXAMINE INBOX");
             new MailboxClient(fixture.requests, ImapFixture.USER)
-                    .expungeDeleted(Folders.INBOX.getFolderId(), SelectedFolder.createAllUids());
+                    .expungeMessages(
+                            Folders.INBOX.getFolderId(),
+                            SequenceSets.createRange(1, 2L * UID_RANGE_COUNT + 1),
+                            /* requiresDeletedFlag= */ true);
             assertThat(client.runCommand("SELECT INBOX")).contains("* " + UID_RANGE_COUNT + " EXISTS");
 
             assertThat(fixture.resources.viewMemory.getUsedAmount())

@@ -36,7 +36,7 @@ public final class InterceptingClient implements KeyedClient {
         AtomicInteger batchCount = new AtomicInteger();
         rules.add(new Rule(
                 request -> request instanceof MailboxCommand command
-                        && command.getUidsCount() > 0
+                        && (command.getUidsCount() > 0 || command.hasBulk())
                         && batchCount.getAndIncrement() == batchIndex,
                 interceptor));
     }

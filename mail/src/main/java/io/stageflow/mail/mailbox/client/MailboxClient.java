@@ -239,12 +239,9 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
                         .toByteArray());
     }
 
-    /** Expunges the messages among {@code uids} that have the Deleted flag. */
-    public void expungeDeleted(int folderId, SequenceSet uids) {
-        expungeMessages(
-                folderId,
-                SequenceSets.computeIntersection(uids, FlagQueries.readFlaggedUids(this, folderId, SystemFlag.DELETED)),
-                true);
+    /** Returns the messages among {@code uids} that have the Deleted flag. */
+    public SequenceSet readDeletedUids(int folderId, SequenceSet uids) {
+        return SequenceSets.computeIntersection(uids, FlagQueries.readFlaggedUids(this, folderId, SystemFlag.DELETED));
     }
 
     /** Expunges the folder's messages in batches, including those that arrive meanwhile. The last batch deletes it. */
@@ -296,11 +293,14 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
     }
 
     public void expungeMessages(int folderId, SequenceSet uids, boolean requiresDeletedFlag) {
-        FolderUids.splitBatches(uids)
-                .forEach(batch -> executeCommand(MailboxCommand.newBuilder()
-                        .setFolderId(folderId)
-                        .addAllUids(batch)
-                        .setExpungeIfDeleted(requiresDeletedFlag)));
+        FolderUids.splitBatches(uids).forEach(batch -> expungeBatch(folderId, batch, requiresDeletedFlag));
+    }
+
+    public MailboxReply expungeBatch(int folderId, List<Long> batch, boolean requiresDeletedFlag) {
+        return executeCommand(MailboxCommand.newBuilder()
+                .setFolderId(folderId)
+                .addAllUids(batch)
+                .setExpungeIfDeleted(requiresDeletedFlag));
     }
 
     /** Returns the folder's state and those messages of one batch that still exist. */
