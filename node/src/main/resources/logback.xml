@@ -1,11 +1,13 @@
 <configuration>
   <!-- Logback would otherwise warn about the appender that STAGEFLOW_LOG_FORMAT does not select. -->
   <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
+  <!-- The nodes of a machine share one log. -->
+  <variable name="node" value="${stageflow.node:-}" scope="context"/>
   <appender name="text" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <filter class="io.stageflow.server.logging.RateLimitFilter"/>
     <encoder>
-      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %level %logger{0} %replace(%msg){'\p{Cntrl}',' '} %kvp%n</pattern>
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %level %replace(node=%property{node} ){'^node=(null)? $',''}%logger{0} %replace(%msg){'\p{Cntrl}',' '} %kvp%n</pattern>
     </encoder>
   </appender>
   <appender name="json" class="ch.qos.logback.core.ConsoleAppender">
@@ -13,7 +15,6 @@
     <filter class="io.stageflow.server.logging.RateLimitFilter"/>
     <encoder class="ch.qos.logback.classic.encoder.JsonEncoder">
       <withFormattedMessage>true</withFormattedMessage>
-      <withContext>false</withContext>
       <withMDC>false</withMDC>
       <withNanoseconds>false</withNanoseconds>
       <withSequenceNumber>false</withSequenceNumber>

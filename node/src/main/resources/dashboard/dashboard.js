@@ -5,7 +5,7 @@ import { renderGraph } from "./graph.js";
 import { renderHistory } from "./history.js";
 import { addLookupHandlers } from "./lookup.js";
 import { renderStaleSummary, renderSummary } from "./summary.js";
-import { CONDITIONS, SIGNALS, NodeView, createNodeViews, formatCount, formatSeconds } from "./model.js";
+import { CONDITIONS, SIGNALS, NodeView, createNodeViews, formatCount, formatSeconds, groupNodes } from "./model.js";
 
 const HISTORY_INTERVAL_MILLIS = 10_000;
 const LIVENESS_INTERVAL_MILLIS = 500;
@@ -122,7 +122,7 @@ function createNodeRow(node) {
     formatCount(node.getValue("raft_replicas{phase=leader}")),
     `${formatCount(node.getValue("disk_free_bytes") / 2 ** 30)} GiB`,
   ].map((text) => (node.hasAnswered() ? text : ""));
-  const cells = [`${node.status.node_id}`, node.status.address, ...measurements, node.describeCondition()];
+  const cells = [`${node.status.node_id}`, node.status.address, node.status.failure_domain, ...measurements, node.describeCondition()];
   return createRow("td", cells, { className: node.getCondition() });
 }
 
@@ -138,17 +138,31 @@ function createHeatMapCell(node) {
   });
 }
 
+/** Lists the zones and machines, and returns the nodes of the selected one. @returns {NodeView[]} */
+function filterNodes() {
+  const filter = /** @type {HTMLSelectElement} */ (getElement("node-filter"));
+  const groups = groupNodes(nodes);
+  const selectedName = groups.has(filter.value) ? filter.value : "";
+  updateChildren(filter, [
+    createElement("option", ["all nodes"], { value: "" }),
+    ...[...groups.keys()].map((name) => createElement("option", [name], { value: name })),
+  ]);
+  filter.value = selectedName;
+  return groups.get(selectedName) ?? nodes;
+}
+
 /** The table lists the selected node first, then the most urgent ones. @returns {void} */
 function renderNodes() {
-  renderLegend("node-legend", CONDITIONS.map((name) => [name, nodes.filter((node) => node.getCondition() === name).length]));
-  getElement("heat-map").classList.toggle("dense", nodes.length > 100);
-  updateChildren(getElement("heat-map"), nodes.map(createHeatMapCell));
+  const shownNodes = filterNodes();
+  renderLegend("node-legend", CONDITIONS.map((name) => [name, shownNodes.filter((node) => node.getCondition() === name).length]));
+  getElement("heat-map").classList.toggle("dense", shownNodes.length > 100);
+  updateChildren(getElement("heat-map"), shownNodes.map(createHeatMapCell));
   /** @type {(node: NodeView) => number} */
   const getRank = (node) => (node.status.node_id === selectedNodeId ? -1 : CONDITIONS.indexOf(node.getCondition()));
-  const headings = ["node", "address", "accepted/s", "cores used", ...SIGNALS.map(({ name }) => name), "leads", "free disk", "condition"];
+  const headings = ["node", "address", "zone", "accepted/s", "cores used", ...SIGNALS.map(({ name }) => name), "leads", "free disk", "condition"];
   updateChildren(getElement("nodes"), [
     createRow("th", headings),
-    ...nodes.toSorted((left, right) => getRank(left) - getRank(right)).slice(0, MAX_TABLE_ROW_COUNT).map(createNodeRow),
+    ...shownNodes.toSorted((left, right) => getRank(left) - getRank(right)).slice(0, MAX_TABLE_ROW_COUNT).map(createNodeRow),
   ]);
 }
 
@@ -204,6 +218,7 @@ getElement("heat-map").onclick = ({ target }) => {
     renderNodes();
   }
 };
+getElement("node-filter").onchange = renderNodes;
 addLookupHandlers();
 pollCluster();
 pollHistory();

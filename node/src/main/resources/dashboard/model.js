@@ -44,6 +44,11 @@ export class NodeView {
     this.previous = previous;
   }
 
+  /** The nodes of one machine share the host of their addresses. @returns {string} */
+  getMachine() {
+    return this.status.address.replace(/:\d+$/, "");
+  }
+
   /** @returns {boolean} */
   hasAnswered() {
     return "node_uptime_seconds" in this.status.metrics;
@@ -95,6 +100,14 @@ export class NodeView {
 export function createNodeViews(cluster, previousNodes) {
   const previousStatuses = new Map(previousNodes.map((node) => [node.status.node_id, node.status]));
   return cluster.nodes.map((status) => new NodeView(status, previousStatuses.get(status.node_id) ?? status));
+}
+
+/** @param {NodeView[]} nodes @returns {Map<string, NodeView[]>} the nodes of each zone, then of each machine */
+export function groupNodes(nodes) {
+  return new Map([
+    ...Map.groupBy(nodes, (node) => `zone ${node.status.failure_domain}`),
+    ...Map.groupBy(nodes, (node) => `machine ${node.getMachine()}`),
+  ]);
 }
 
 /** @param {number} seconds @returns {string} */

@@ -1,9 +1,10 @@
 // @ts-check
 // The summary at the top of the page: what is wrong, whether accepted data is safe, and what to do.
 import { createElement, getElement, updateChildren } from "./dom.js";
-import { NodeView, formatCount, formatSeconds } from "./model.js";
+import { NodeView, formatCount, formatSeconds, groupNodes } from "./model.js";
 
 const MAX_NAMED_NODE_COUNT = 12;
+const MAX_NAMED_GROUP_COUNT = 3;
 const MAX_DELIVERY_SECONDS = 30;
 
 /** @param {NodeView[]} nodes @returns {string} */
@@ -28,10 +29,14 @@ export function renderSummary(cluster, nodes) {
   const hasLoss = nodes.some((node) => node.getValue("data_loss_found") > 0);
   const hasOutage = cluster.unavailable_partition_count > 0;
   const unavailableShare = `${formatCount(cluster.unavailable_partition_count)} of ${formatCount(cluster.partition_count)}`;
+  const downGroupNames = [...groupNodes(nodes)]
+    .filter(([, members]) => members.length > 1 && members.every((node) => node.getCondition() === "down"))
+    .map(([name]) => name);
   const findings = [
     hasLoss && "Accepted data is lost.",
     hasOutage && `${unavailableShare} partitions are unavailable.`,
     down.length > 0 && `${formatSubject(down)} ${isMinority ? "down, or unreachable from this node" : "down"}.`,
+    downGroupNames.length > 0 && `That includes all of ${downGroupNames.slice(0, MAX_NAMED_GROUP_COUNT).join(", ")}.`,
     slow.length > 0 && `${formatSubject(slow)} slow.`,
     overloaded.length > 0 && `${formatSubject(overloaded)} overloaded.`,
     recovering.length > 0 && `${formatSubject(recovering)} not fully in service.`,

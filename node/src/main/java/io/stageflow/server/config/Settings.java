@@ -54,6 +54,13 @@ public final class Settings {
         return settings;
     }
 
+    /** Returns other values, whose errors name the same file. */
+    Settings copyWithValues(Map<String, String> newValues) {
+        Settings copy = new Settings(file);
+        copy.values.putAll(newValues);
+        return copy;
+    }
+
     private void addValue(String key, String text) {
         String value;
         try {

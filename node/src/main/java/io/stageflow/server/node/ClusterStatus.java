@@ -2,6 +2,7 @@ package io.stageflow.server.node;
 
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.core.graph.Graph;
+import io.stageflow.server.config.Settings;
 import java.util.List;
 import java.util.Map;
 
@@ -49,6 +50,11 @@ public record ClusterStatus(
             List<String> problems,
             double responseSeconds,
             Map<String, Double> metrics) {
+        /** Returns the host of the node's address, which the nodes of one machine share. */
+        public String parseMachine() {
+            return Settings.parseAddress(address).getHostString();
+        }
+
         /** Returns the sum of a metric over its labels. */
         public double sumMetric(String name) {
             return metrics.entrySet().stream()

@@ -1,12 +1,13 @@
 package io.stageflow.server.node;
 
+import io.stageflow.server.config.CpuList;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -45,21 +46,9 @@ final class CpuLimits {
 
     /** Returns the CPUs on which the process may run, by their names in {@code /proc/stat}. */
     Set<String> readAllowedCpus() throws IOException {
-        Set<String> cpuNames = new HashSet<>();
-        for (String line : readLines("proc/self/status")) {
-            if (line.startsWith("Cpus_allowed_list:")) {
-                for (String range :
-                        line.substring(line.indexOf(':') + 1).strip().split(",", -1)) {
-                    String[] bounds = range.split("-", -1);
-                    for (int cpu = Integer.parseInt(bounds[0]);
-                            cpu <= Integer.parseInt(bounds[bounds.length - 1]);
-                            cpu++) {
-                        cpuNames.add("cpu" + cpu);
-                    }
-                }
-            }
-        }
-        return cpuNames;
+        return CpuList.readAllowedCpus(rootDirectory).stream()
+                .map(cpu -> "cpu" + cpu)
+                .collect(Collectors.toSet());
     }
 
     /** Returns the time for which {@code cpuNames} have run nothing, in {@link ThreadStatus#TICKS_PER_SECOND}. */

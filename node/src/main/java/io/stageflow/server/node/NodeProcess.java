@@ -16,14 +16,17 @@ import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.archive.ArchiveConfiguration;
 import io.stageflow.server.archive.ArchiveRoutes;
 import io.stageflow.server.config.Launcher;
+import io.stageflow.server.config.MachineSettings;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.StateFile;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
@@ -45,9 +48,18 @@ public final class NodeProcess {
     /** Starts the node and blocks. It may be killed at any time: all that it acknowledged is durable. */
     public static void run(Path configurationFile, Application.Factory factory)
             throws IOException, InterruptedException {
+        run(configurationFile, null, factory);
+    }
+
+    /** With {@code machineNodeId}, the file is that of a machine; see {@link MachineSettings}. */
+    public static void run(Path configurationFile, @Nullable Integer machineNodeId, Application.Factory factory)
+            throws IOException, InterruptedException {
         SLF4JBridgeHandler.removeHandlersForRootLogger();
         SLF4JBridgeHandler.install();
         Settings settings = Settings.readFile(configurationFile);
+        if (machineNodeId != null) {
+            settings = new MachineSettings(settings).prepareNode(machineNodeId);
+        }
         NodeSettings nodeSettings = NodeSettings.readSettings(settings);
         Application<?> application = factory.createApplication(settings, nodeSettings);
         Optional<ArchiveSettings> archive = ArchiveConfiguration.readSettings(settings);
@@ -58,7 +70,17 @@ public final class NodeProcess {
         Runtime.getRuntime().addShutdownHook(new Thread(stop::handleShutdown, "shutdown"));
         LoggerFactory.getLogger(NodeProcess.class).info("Started nodeId={}", nodeSettings.nodeId());
         restartRoutes.awaitRestartRequest();
-        stop.restartNode(List.of(Launcher.getPath(), "node", "--config", configurationFile.toString()));
+        stop.restartNode(createCommand(configurationFile, machineNodeId));
+    }
+
+    /** Returns the command that calls {@link #run} in the installed build. */
+    public static List<String> createCommand(Path configurationFile, @Nullable Integer machineNodeId) {
+        List<String> command =
+                new ArrayList<>(List.of(Launcher.getPath(), "node", "--config", configurationFile.toString()));
+        if (machineNodeId != null) {
+            command.add("--machine-node=" + machineNodeId);
+        }
+        return command;
     }
 
     private static <I> ClusterNode<I> startNode(

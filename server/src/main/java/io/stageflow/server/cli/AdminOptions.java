@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.admin.AdminCredentials;
 import io.stageflow.server.config.Json;
+import io.stageflow.server.config.MachineSettings;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
 import io.stageflow.server.local.ClusterFile;
@@ -14,6 +15,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -28,7 +31,10 @@ final class AdminOptions {
         @Nullable
         Path clusterDirectory;
 
-        @Option(names = "--config", paramLabel = "FILE", description = "The configuration file of a node on this host.")
+        @Option(
+                names = "--config",
+                paramLabel = "FILE",
+                description = "The configuration file of a node or machine here.")
         @Nullable
         Path configurationFile;
 
@@ -55,7 +61,7 @@ final class AdminOptions {
         return createClient(_ -> true);
     }
 
-    /** {@code nodeIdFilter} selects among the nodes of a local cluster. */
+    /** {@code nodeIdFilter} selects among the nodes of a local cluster or a machine. */
     AdminClient createClient(IntPredicate nodeIdFilter) throws IOException {
         if (target.clusterDirectory != null) {
             return new LocalCluster(target.clusterDirectory)
@@ -64,7 +70,7 @@ final class AdminOptions {
                             .toList());
         }
         if (target.configurationFile != null) {
-            return createNodeClient(Settings.readFile(target.configurationFile));
+            return createNodeClient(readNodeSettings(target.configurationFile, nodeIdFilter));
         }
         try {
             return new AdminClient(List.of(AdminClient.parseUrl(target.url)), readUrlCredentials());
@@ -78,6 +84,27 @@ final class AdminOptions {
         try (AdminClient client = createClient()) {
             return client.sendRequest(method, path, parameters, responseType);
         }
+    }
+
+    /** Like {@link #sendRequest}, but a machine's file names all its nodes instead of any. */
+    <T> List<T> sendToEachNode(String method, String path, Class<T> responseType)
+            throws IOException, InterruptedException {
+        if (target.configurationFile == null) {
+            return List.of(sendRequest(method, path, Map.of(), responseType));
+        }
+        List<T> responses = new ArrayList<>();
+        UserError lastError = null;
+        for (Settings node : readNodeSettings(target.configurationFile, _ -> true)) {
+            try (AdminClient client = createNodeClient(List.of(node))) {
+                responses.add(client.sendRequest(method, path, Map.of(), responseType));
+            } catch (UserError error) {
+                lastError = error;
+            }
+        }
+        if (lastError != null) {
+            throw lastError;
+        }
+        return responses;
     }
 
     void printResult(Object result, Runnable textPrinter) {
@@ -98,12 +125,32 @@ final class AdminOptions {
                 : new AdminCredentials.Directory(credentialsDirectory);
     }
 
-    private static AdminClient createNodeClient(Settings settings) throws IOException {
-        AdminCredentials credentials = AdminCredentials.readSettings(settings);
-        InetSocketAddress address = settings.require(NodeSettings.HTTP_ADDRESS_KEY, Settings::resolveAddress);
-        String scheme = credentials.getScheme() + "://";
-        String host = address.getAddress().isAnyLocalAddress() ? "127.0.0.1" : address.getHostString();
+    /** Returns the settings of the node, or of each node of the machine, that {@code file} configures. */
+    private static List<Settings> readNodeSettings(Path file, IntPredicate nodeIdFilter) {
+        Settings settings = Settings.readFile(file);
+        MachineSettings machine = new MachineSettings(settings);
+        // The filter only sets the order, so that the last node of a machine reports its own error.
+        return machine.listNodeIds().isEmpty()
+                ? List.of(settings)
+                : machine.listNodeIds().stream()
+                        .sorted(Comparator.comparing(nodeId -> !nodeIdFilter.test(nodeId)))
+                        .map(machine::selectNode)
+                        .toList();
+    }
+
+    private static AdminClient createNodeClient(List<Settings> nodes) throws IOException {
+        AdminCredentials credentials = AdminCredentials.readSettings(nodes.getFirst());
         return new AdminClient(
-                List.of(URI.create(scheme + NetUtil.toSocketAddressString(host, address.getPort()))), credentials);
+                nodes.stream()
+                        .filter(node -> AdminCredentials.readSettings(node).equals(credentials))
+                        .map(node -> createUrl(node, credentials))
+                        .toList(),
+                credentials);
+    }
+
+    private static URI createUrl(Settings settings, AdminCredentials credentials) {
+        InetSocketAddress address = settings.require(NodeSettings.HTTP_ADDRESS_KEY, Settings::resolveAddress);
+        String host = address.getAddress().isAnyLocalAddress() ? "127.0.0.1" : address.getHostString();
+        return URI.create(credentials.getScheme() + "://" + NetUtil.toSocketAddressString(host, address.getPort()));
     }
 }

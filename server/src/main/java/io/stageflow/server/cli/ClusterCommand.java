@@ -19,13 +19,19 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "cluster", description = "Create or inspect any cluster, or manage a local one on loopback.")
+@Command(
+        name = "cluster",
+        subcommands = RestartCommand.class,
+        description = "Create, inspect or restart any cluster, or manage a local one on loopback.")
 final class ClusterCommand {
     /** The option that every subcommand has. */
     static final class DirectoryOption {
@@ -204,16 +210,23 @@ final class ClusterCommand {
     @Command(
             name = "status",
             description = "Show each node's state and whom it awaits. Exits with 1 unless all are ready.")
-    int showStatus(@Mixin AdminOptions admin) throws IOException, InterruptedException {
+    int showStatus(@Mixin AdminOptions admin, @ArgGroup @Nullable NodeSelection selection)
+            throws IOException, InterruptedException {
         ClusterStatus cluster = admin.sendRequest("GET", "/cluster", Map.of(), ClusterStatus.class);
+        ClusterStatus selected = new ClusterStatus(
+                cluster.mapEpoch(),
+                cluster.partitionCount(),
+                cluster.unavailablePartitionCount(),
+                cluster.stages(),
+                selection == null ? cluster.nodes() : selection.selectNodes(cluster));
         List<String> directoryProblems =
                 findMaxMetric(cluster, "directory_stale") + findMaxMetric(cluster, "directory_waiting_users") > 0
                         ? UserFileReport.summarizeProblems(admin)
                         : List.of();
-        admin.printResult(cluster, () -> {
+        admin.printResult(selected, () -> {
             System.out.println(
                     "node  address                  accepted  undelivered  unindexed  build           state");
-            for (ClusterStatus.Node node : cluster.nodes()) {
+            for (ClusterStatus.Node node : selected.nodes()) {
                 System.out.printf(
                         "%4d  %-22s %10s %12s %10s  %-14s  %s%s%s%n",
                         node.nodeId(),
@@ -228,6 +241,7 @@ final class ClusterCommand {
                                 ? ""
                                 : node.holdsData() ? "; being replaced" : "; can be removed");
             }
+            printOutages(cluster);
             printTransitions(cluster);
             if (cluster.unavailablePartitionCount() > 0) {
                 System.out.printf(
@@ -240,7 +254,23 @@ final class ClusterCommand {
             }
             directoryProblems.forEach(System.out::println);
         });
-        return cluster.nodes().stream().allMatch(ClusterStatus.Node::ready) ? 0 : 1;
+        return selected.nodes().stream().allMatch(ClusterStatus.Node::ready) ? 0 : 1;
+    }
+
+    /** Names the zones and machines that have several nodes, none of which runs. */
+    private static void printOutages(ClusterStatus cluster) {
+        printOutages(cluster, "zone", ClusterStatus.Node::failureDomain);
+        printOutages(cluster, "machine", ClusterStatus.Node::parseMachine);
+    }
+
+    private static void printOutages(ClusterStatus cluster, String kind, Function<ClusterStatus.Node, String> getName) {
+        cluster.nodes().stream()
+                .collect(Collectors.groupingBy(getName, TreeMap::new, Collectors.toList()))
+                .forEach((name, nodes) -> {
+                    if (nodes.size() > 1 && nodes.stream().noneMatch(ClusterStatus.Node::running)) {
+                        System.out.printf("All %d nodes of the %s %s are down.%n", nodes.size(), kind, name);
+                    }
+                });
     }
 
     private static void printTransitions(ClusterStatus cluster) {

@@ -1,11 +1,13 @@
 package io.stageflow.server.cli;
 
-import io.stageflow.cluster.topology.StopCheck;
+import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.cluster.membership.Placement;
 import io.stageflow.mail.application.MailApplication;
 import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.UserError;
 import io.stageflow.server.node.ApplicationLoader;
+import io.stageflow.server.node.ClusterStatus;
 import io.stageflow.server.node.NodeProcess;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,6 +41,9 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--config", paramLabel = "FILE", description = "The configuration file of the node to run.")
     private @Nullable Path configurationFile;
 
+    @Option(names = "--machine-node", paramLabel = "K", description = "Run node K of a machine's configuration file.")
+    private @Nullable Integer machineNodeId;
+
     @CommandLine.Spec
     private CommandLine.Model.@Nullable CommandSpec commandSpec;
 
@@ -48,7 +54,7 @@ final class NodeCommand implements Callable<Integer> {
                     Objects.requireNonNull(commandSpec).commandLine(), "Missing --config=FILE or a subcommand");
         }
         try {
-            NodeProcess.run(configurationFile, new ApplicationLoader(MailApplication::new));
+            NodeProcess.run(configurationFile, machineNodeId, new ApplicationLoader(MailApplication::new));
         } catch (UserError | IOException failure) {
             if (failure instanceof UserError error && !error.isTemporary()) {
                 throw error;
@@ -61,49 +67,54 @@ final class NodeCommand implements Callable<Integer> {
 
     @Command(
             name = "check-stop",
-            description = "Tell whether the cluster can do without a node and its disk now. Exits with 1 if it cannot.")
+            description =
+                    "Tell whether the cluster can do without nodes and their disks now. Exits with 1 if it cannot.")
     int checkStop(
             @Mixin AdminOptions admin,
-            @Mixin NodeOption node,
+            @ArgGroup(multiplicity = "1") NodeSelection selection,
             @Option(names = "--keep-disk", description = "For a restart: the partners do not read their copies.")
                     boolean keepsDisk)
             throws IOException, InterruptedException {
-        String[] reasons = awaitStopCheck(admin, keepsDisk, node.nodeId);
-        boolean isSafe = reasons.length == 0;
-        admin.printResult(
-                Map.of("safe", isSafe, "reasons", reasons),
-                () -> System.out.printf(
-                        "Stopping node %d is %s%n",
-                        node.nodeId, isSafe ? "safe." : "not safe:\n" + String.join("\n", reasons)));
-        return isSafe ? 0 : 1;
+        try (AdminClient client = admin.createClient()) {
+            List<Integer> nodeIds = selection.fetchNodeIds(client);
+            List<String> reasons = GroupStopCheck.listObstacles(client, nodeIds, keepsDisk);
+            admin.printResult(
+                    Map.of("safe", reasons.isEmpty(), "reasons", reasons),
+                    () -> System.out.printf(
+                            "Stopping %s is %s%n",
+                            nodeIds.size() == 1 ? "node " + nodeIds.getFirst() : "nodes " + nodeIds,
+                            reasons.isEmpty() ? "safe." : "not safe:\n" + String.join("\n", reasons)));
+            return reasons.isEmpty() ? 0 : 1;
+        }
     }
 
     @Command(
             name = "drain",
-            description = "Move a node's partitions and bodies to other nodes, and wait until it holds none.")
-    void drainNode(
+            description = "Move the partitions and bodies of nodes to others, and wait until they hold none.")
+    void drainNodes(
             @Mixin AdminOptions admin,
-            @Mixin NodeOption node,
+            @ArgGroup(multiplicity = "1") NodeSelection selection,
             @Option(names = "--no-wait", description = "Return once the drain has started.") boolean returnsEarly)
             throws IOException, InterruptedException {
-        changeNode(admin, node, "drain", "is draining");
-        Instant start = Instant.now();
-        while (!returnsEarly) {
-            int copysetCount =
-                    admin.sendRequest("GET", "/nodes/copyset-count", Map.of("id", node.nodeId), Integer.class);
-            System.err.printf(
-                    "%d s: node %d holds data of %d copysets%n",
-                    Duration.between(start, Instant.now()).toSeconds(), node.nodeId, copysetCount);
-            if (copysetCount == 0) {
-                return;
+        try (AdminClient client = admin.createClient()) {
+            List<Integer> nodeIds = selection.fetchNodeIds(client);
+            if (nodeIds.size() > 1) {
+                requireRemainingDomains(client, nodeIds);
             }
-            Thread.sleep(POLL_INTERVAL);
+            changeNodes(admin, client, nodeIds, "drain", "is draining");
+            Instant start = Instant.now();
+            for (int nodeId : returnsEarly ? List.<Integer>of() : nodeIds) {
+                awaitDrain(client, nodeId, start);
+            }
         }
     }
 
-    @Command(name = "undrain", description = "End a drain, so that the node takes its share again.")
-    void undrainNode(@Mixin AdminOptions admin, @Mixin NodeOption node) throws IOException, InterruptedException {
-        changeNode(admin, node, "undrain", "is active");
+    @Command(name = "undrain", description = "End a drain, so that the nodes take their share again.")
+    void undrainNodes(@Mixin AdminOptions admin, @ArgGroup(multiplicity = "1") NodeSelection selection)
+            throws IOException, InterruptedException {
+        try (AdminClient client = admin.createClient()) {
+            changeNodes(admin, client, selection.fetchNodeIds(client), "undrain", "is active");
+        }
     }
 
     @Command(
@@ -156,17 +167,22 @@ final class NodeCommand implements Callable<Integer> {
             name = "declare-lost",
             description = "Declare that a stopped node's data is gone, so that nobody awaits it. Cannot be undone.")
     void declareLost(@Mixin AdminOptions admin, @Mixin NodeOption node) throws IOException, InterruptedException {
-        changeNode(admin, node, "declare-lost", "is declared lost");
+        try (AdminClient client = admin.createClient()) {
+            changeNodes(admin, client, List.of(node.nodeId), "declare-lost", "is declared lost");
+        }
     }
 
     @Command(name = "reload", description = "Make every node read its certificates, token, model and signatures again.")
     int reloadFiles(
             @Mixin AdminOptions admin,
-            @Option(names = "--this-node", description = "Only the node that --config or --url names.")
+            @Option(names = "--this-node", description = "Only the node or machine that --config or --url names.")
                     boolean isSingleNode)
             throws IOException, InterruptedException {
-        NodeOperations.Result<?>[] results = admin.sendRequest(
-                "POST", isSingleNode ? "/reload/self" : "/reload", Map.of(), NodeOperations.Result[].class);
+        NodeOperations.Result<?>[] results = isSingleNode
+                ? admin.sendToEachNode("POST", "/reload/self", NodeOperations.Result[].class).stream()
+                        .flatMap(Stream::of)
+                        .toArray(NodeOperations.Result<?>[]::new)
+                : admin.sendRequest("POST", "/reload", Map.of(), NodeOperations.Result[].class);
         admin.printResult(
                 results,
                 () -> Stream.of(results)
@@ -177,27 +193,40 @@ final class NodeCommand implements Callable<Integer> {
         return Stream.of(results).allMatch(result -> result.error() == null) ? 0 : 1;
     }
 
-    /** Returns the obstacles, once they are not only partners that are still reading. */
-    private static String[] awaitStopCheck(AdminOptions admin, boolean keepsDisk, int nodeId)
-            throws IOException, InterruptedException {
-        Instant start = Instant.now();
+    /** The cluster would refuse only the last node of a domain, which would then receive the data of all others. */
+    private static void requireRemainingDomains(AdminClient client, List<Integer> nodeIds) throws InterruptedException {
+        List<String> domains = client.sendRequest("GET", "/cluster", Map.of(), ClusterStatus.class).nodes().stream()
+                .filter(node -> node.state() == NodeInfo.State.ACTIVE && !nodeIds.contains(node.nodeId()))
+                .map(ClusterStatus.Node::failureDomain)
+                .distinct()
+                .toList();
+        if (domains.size() < Placement.COPYSET_SIZE) {
+            throw new UserError("draining nodeIds=%s would leave only failureDomains=%s; a cluster needs %d"
+                    .formatted(nodeIds, domains, Placement.COPYSET_SIZE));
+        }
+    }
+
+    private static void awaitDrain(AdminClient client, int nodeId, Instant start) throws InterruptedException {
         while (true) {
-            String[] reasons = admin.sendRequest(
-                    "GET", "/nodes/check-stop", Map.of("id", nodeId, "keep_disk", keepsDisk), String[].class);
-            if (reasons.length == 0
-                    || !Stream.of(reasons).allMatch(reason -> reason.endsWith(StopCheck.VERIFYING_DESCRIPTION))) {
-                return reasons;
-            }
+            int copysetCount = client.sendRequest("GET", "/nodes/copyset-count", Map.of("id", nodeId), Integer.class);
             System.err.printf(
-                    "%d s: %s%n", Duration.between(start, Instant.now()).toSeconds(), String.join("; ", reasons));
+                    "%d s: node %d holds data of %d copysets%n",
+                    Duration.between(start, Instant.now()).toSeconds(), nodeId, copysetCount);
+            if (copysetCount == 0) {
+                return;
+            }
             Thread.sleep(POLL_INTERVAL);
         }
     }
 
-    private static void changeNode(AdminOptions admin, NodeOption node, String action, String outcome)
-            throws IOException, InterruptedException {
-        admin.printResult(
-                admin.sendRequest("POST", "/nodes/" + action, Map.of("id", node.nodeId), Object.class),
-                () -> System.out.printf("Node %d %s.%n", node.nodeId, outcome));
+    /** Prints the response to the last change as JSON. */
+    private static void changeNodes(
+            AdminOptions admin, AdminClient client, List<Integer> nodeIds, String action, String outcome)
+            throws InterruptedException {
+        Object response = Map.of();
+        for (int nodeId : nodeIds) {
+            response = client.sendRequest("POST", "/nodes/" + action, Map.of("id", nodeId), Object.class);
+        }
+        admin.printResult(response, () -> nodeIds.forEach(id -> System.out.printf("Node %d %s.%n", id, outcome)));
     }
 }

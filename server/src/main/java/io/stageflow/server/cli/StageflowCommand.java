@@ -29,6 +29,7 @@ public final class StageflowCommand {
             DirectoryCommand.class,
             FailedCommand.class,
             SenderCommand.class,
+            MachineCommand.class,
             MailboxCommand.class,
             NodeCommand.class,
             EventsCommand.class,
