@@ -218,6 +218,11 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     }
 
     @Override
+    public long getCycleNanos() {
+        return loadMonitor.getCycleNanos();
+    }
+
+    @Override
     public void suspendCycles() {
         cyclePolicy.suspendCycles(simulation.getNanoTime());
     }

@@ -28,6 +28,11 @@ public interface EventLoop extends Executor, Clock {
         return getNanoTime() - dueNanos;
     }
 
+    /** Returns the interval between the cycles of a busy loop, or 0 while it handles every event at once. */
+    default long getCycleNanos() {
+        return 0;
+    }
+
     /**
      * Makes a busy loop handle every event at once, for the length of one cycle. Called on the loop, when a queue has
      * more work than it can pass to its threads, which would otherwise idle until the next cycle.

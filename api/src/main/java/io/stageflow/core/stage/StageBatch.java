@@ -130,6 +130,10 @@ final class StageBatch<I, O> {
         return items.subList(retainedCount, items.size());
     }
 
+    int getItemCount() {
+        return retainedCount;
+    }
+
     boolean isReported() {
         return reportedCount == retainedCount;
     }

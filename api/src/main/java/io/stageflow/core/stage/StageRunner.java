@@ -41,6 +41,10 @@ public final class StageRunner<I, O> {
     private static final int TIMEOUT_CHECK_COUNT = 20;
     private static final int BODY_BYTES_PER_EXTRA_CHECK = 1 << 20;
     private static final int MAX_ISOLATED_COUNT = 32;
+    /** Shared workers queue further batches, so they do not idle while a completion waits for the event loop. */
+    private static final int BATCHES_PER_WORKER = 4;
+    /** A cycling loop also hands over the work of this many cycles, so that a burst does not suspend them. */
+    private static final int HANDED_OVER_CYCLE_COUNT = 4;
 
     /** The executors of a stage: {@code workers} for CPU-bound calls, and {@code blocking} for calls that wait. */
     public record Executors(
@@ -131,11 +135,11 @@ public final class StageRunner<I, O> {
     }
 
     public double getExpectedWaitNanos() {
-        return inMemoryLane.queue.size() * getDrainNanosPerItem();
+        return inMemoryLane.getWaitingCount() * getDrainNanosPerItem();
     }
 
     private int getQueuedCount() {
-        return inMemoryLane.queue.size() + streamingLane.queue.size();
+        return inMemoryLane.getWaitingCount() + streamingLane.getWaitingCount();
     }
 
     /** A service that an item blocks has answered the earlier items, so only the oldest one is a possible cause. */
@@ -176,10 +180,16 @@ public final class StageRunner<I, O> {
         private final ArrayDeque<Item<I, O>> queue = new ArrayDeque<>();
         private final Map<StageBatch<I, O>, CompletableFuture<Long>> runningBatches = new LinkedHashMap<>();
         private boolean isDispatchScheduled;
+        /** The items of the batches that only a cycling loop hands over. They still wait. */
+        private int earlyItemCount;
 
         Lane(TaskExecutor executor, ConcurrencyController concurrency) {
             this.executor = executor;
             this.concurrency = concurrency;
+        }
+
+        int getWaitingCount() {
+            return queue.size() + earlyItemCount;
         }
 
         /** Dispatches after the current task, so that the items that it submits share a batch. */
@@ -194,9 +204,13 @@ public final class StageRunner<I, O> {
         }
 
         private void dispatchBatches() {
-            // Shared workers queue further batches, so they do not idle while a completion waits for the event loop.
-            int slotCount = concurrency.getLimit() * (executor.equals(executors.workers()) ? 4 : 1);
-            while (!queue.isEmpty() && runningBatches.size() < slotCount) {
+            boolean isShared = executor.equals(executors.workers());
+            int slotCount = concurrency.getLimit() * (isShared ? BATCHES_PER_WORKER : 1);
+            long earlyNanos =
+                    isShared ? HANDED_OVER_CYCLE_COUNT * executors.eventLoop().getCycleNanos() : 0;
+            double maxBatchCount =
+                    slotCount + (double) (concurrency.getLimit() * earlyNanos) / BatchController.TIME_SLICE_NANOS;
+            while (!queue.isEmpty() && runningBatches.size() < maxBatchCount) {
                 int batchSize = batching.selectBatchSize(
                         queue.size(), Math.max(1, concurrency.getLimit() - runningBatches.size()));
                 List<Item<I, O>> items = new ArrayList<>(batchSize);
@@ -206,6 +220,12 @@ public final class StageRunner<I, O> {
                 }
                 startBatch(new StageBatch<>(stage, items), batchSize);
             }
+            earlyItemCount = runningBatches.size() <= slotCount
+                    ? 0
+                    : runningBatches.keySet().stream()
+                            .skip(slotCount)
+                            .mapToInt(StageBatch::getItemCount)
+                            .sum();
             if (!queue.isEmpty()) {
                 executors.eventLoop().suspendCycles();
             }

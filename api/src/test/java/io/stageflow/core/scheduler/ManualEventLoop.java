@@ -16,6 +16,18 @@ public final class ManualEventLoop implements EventLoop {
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     private final Map<Runnable, Long> deadlines = new ConcurrentHashMap<>();
     private final AtomicLong nanoTime = new AtomicLong();
+    public long cycleNanos;
+    public int suspensionCount;
+
+    @Override
+    public long getCycleNanos() {
+        return cycleNanos;
+    }
+
+    @Override
+    public void suspendCycles() {
+        suspensionCount++;
+    }
 
     @Override
     public void execute(Runnable task) {

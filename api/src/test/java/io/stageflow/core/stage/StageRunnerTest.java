@@ -91,6 +91,21 @@ class StageRunnerTest {
     }
 
     @Test
+    void cyclingLoopHandsOverABurstThatStillCountsAsWaiting() throws Exception {
+        eventLoop.cycleNanos = 10_000_000;
+        StageRunner<String, String> runner = createRunner(1 << 20);
+        submitItems(runner, "hang");
+        submitItems(runner, IntStream.range(1, 80).mapToObj(String::valueOf).toArray(String[]::new));
+        eventLoop.runPendingTasks();
+        assertThat(eventLoop.suspensionCount).isZero();
+        assertThat(runner.getExpectedWaitNanos()).isEqualTo((80 - 16) * runner.getDrainNanosPerItem());
+
+        submitItems(runner, IntStream.range(80, 100).mapToObj(String::valueOf).toArray(String[]::new));
+        eventLoop.runPendingTasks();
+        assertThat(eventLoop.suspensionCount).isPositive();
+    }
+
+    @Test
     void refusesItemsBeyondByteBound() throws Exception {
         submitItems(createRunner(200), "a", "b", "c");
         eventLoop.runUntil(() -> results.size() == 3);

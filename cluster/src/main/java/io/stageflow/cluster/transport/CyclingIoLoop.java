@@ -26,13 +26,17 @@ final class CyclingIoLoop extends SingleThreadIoEventLoop {
         return policy.measureDelayNanos(dueNanos, System.nanoTime());
     }
 
+    long getIntervalNanos() {
+        return intervalNanos.getAsLong();
+    }
+
     void suspendCycles() {
         policy.suspendCycles(System.nanoTime());
     }
 
     @Override
     protected int runIo() {
-        long sleepNanos = policy.planCycle(System.nanoTime(), intervalNanos.getAsLong());
+        long sleepNanos = policy.planCycle(System.nanoTime(), getIntervalNanos());
         if (sleepNanos > 0) {
             LockSupport.parkNanos(sleepNanos);
         }

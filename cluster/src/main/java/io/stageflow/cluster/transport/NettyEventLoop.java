@@ -59,6 +59,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
 
     @Override
+    public long getCycleNanos() {
+        return nettyLoop.getIntervalNanos();
+    }
+
+    @Override
     public void suspendCycles() {
         nettyLoop.suspendCycles();
     }

@@ -8,7 +8,7 @@ package io.stageflow.control.batch;
  * wait for a shared worker. Not thread-safe.
  */
 public final class BatchController {
-    static final double TIME_SLICE_NANOS = 2e6;
+    public static final double TIME_SLICE_NANOS = 2e6;
 
     private static final double SMOOTHING_ITEM_COUNT = 64;
 
