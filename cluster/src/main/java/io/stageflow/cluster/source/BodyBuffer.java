@@ -66,10 +66,8 @@ final class BodyBuffer {
                 spoolBuffer();
             }
         }
-        // One chunk may be in flight while the next one fills.
-        return chunks.size() < 2
-                ? lastSpoolWrite
-                : CompletableFuture.allOf(lastSpoolWrite, chunks.get(chunks.size() - 2));
+        int awaitedIndex = chunks.size() - buffers.getMaxPendingChunkCount();
+        return awaitedIndex < 0 ? lastSpoolWrite : CompletableFuture.allOf(lastSpoolWrite, chunks.get(awaitedIndex));
     }
 
     /** Moves the bytes in memory to the spool. */

@@ -2,6 +2,8 @@ package io.stageflow.cluster.source;
 
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.MessageLog;
+import io.stageflow.cluster.log.append.StreamWriter;
+import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.scheduler.EventLoop;
 import java.io.IOException;
@@ -38,9 +40,13 @@ final class BodyBuffers {
     /** The time of the last {@link #reclaimMemory}, which saves each upload a call of the clock. */
     private long coarseNanos;
 
+    private final LoadMonitor monitor;
+    private volatile int maxPendingChunkCount = StreamWriter.MAX_PENDING_CHUNK_COUNT;
+
     BodyBuffers(NodeEnvironment environment, MessageLog log, BodyMemory memory) {
         this.eventLoop = environment.getEventLoop();
         this.log = log;
+        this.monitor = environment.getLoadMonitor();
         this.memory = memory;
         this.maxIdleArrayCount = Math.min(16, environment.getMemoryBudgetBytes() / 100 / Body.CHUNK_SIZE_BYTES);
         this.spool = new UploadSpool(environment);
@@ -101,8 +107,14 @@ final class BodyBuffers {
         startNanosByBuffer.remove(buffer);
     }
 
+    /** Returns how many chunks of one upload may wait to become durable. */
+    int getMaxPendingChunkCount() {
+        return memory.mustSpoolSlowUploads() ? StreamWriter.MAX_PENDING_CHUNK_COUNT : maxPendingChunkCount;
+    }
+
     /** Runs periodically on the event loop. */
     void reclaimMemory() {
+        maxPendingChunkCount = StreamWriter.getMaxPendingChunkCount(monitor);
         for (BodyBuffer buffer = findBufferToSpool(); buffer != null; buffer = findBufferToSpool()) {
             buffer.spoolBuffer();
         }

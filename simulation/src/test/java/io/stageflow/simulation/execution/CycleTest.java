@@ -4,7 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.control.ControlSettings;
+import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.SourceSession;
+import io.stageflow.core.graph.Upload;
 import io.stageflow.simulation.SimulatedProcess;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +53,27 @@ class CycleTest {
         assertThat(measureGoodput(withCycles)).isGreaterThan(0.98 * measureGoodput(withoutCycles));
         assertThat(getCycleNanos(withCycles)).isGreaterThan(ControlSettings.MAX_CYCLE_NANOS);
         assertThat(getCycleNanos(withoutCycles)).isZero();
+    }
+
+    @Test
+    void chunksOfAnUploadShareTheAppendsOfALastingOverload() {
+        assertThat(countChunksBeforeBackpressure(createFixture())).isEqualTo(6);
+        assertThat(countChunksBeforeBackpressure(createFixture(Mechanism.OVERLOAD_BATCHING)))
+                .isEqualTo(2);
+    }
+
+    private static int countChunksBeforeBackpressure(LoadFixture fixture) {
+        fixture.runLoad(2 * CAPACITY, 10);
+        SourceSession<Integer> session = fixture.cluster.getNode(0).getSource().openSession();
+        Upload<Integer> upload =
+                ((Admission.Admitted<Integer>) session.admitRequest(0, SourceSession.MAX_LOAD)).upload();
+        CompletableFuture<Void> capacity = upload.writeBody(ByteBuffer.allocate(1));
+        int chunkCount = 0;
+        for (; capacity.isDone(); chunkCount++) {
+            capacity = upload.writeBody(ByteBuffer.allocate(Body.CHUNK_SIZE_BYTES));
+        }
+        fixture.simulation.awaitResult(upload.commit(List.of("key"), 0));
+        return chunkCount;
     }
 
     private static double measureGoodput(LoadFixture fixture) {

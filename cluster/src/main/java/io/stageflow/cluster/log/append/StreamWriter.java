@@ -13,6 +13,7 @@ import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.StreamTable.KnownStream;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.control.batch.LingerPolicy;
+import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.Priority;
@@ -28,7 +29,7 @@ import java.util.function.Supplier;
  * <p>A batch costs two fsyncs and a round trip whatever its size, so batches linger as the {@link LingerPolicy} says.
  */
 public final class StreamWriter {
-    /** Before compression. */
+    /** Before compression, and per {@code APPEND_INTERVAL} of the current interval. */
     private static final int MAX_BATCH_SIZE_BYTES = 4 * Body.CHUNK_SIZE_BYTES;
 
     /** A batch's index value lists the keys that have released its records, and each release rewrites it. */
@@ -36,8 +37,9 @@ public final class StreamWriter {
 
     /**
      * An upload stops reading while this many of its chunks are not durable, so a batch with as many does not linger.
+     * It is scaled like the size of a batch.
      */
-    private static final int MAX_PENDING_CHUNK_COUNT = 2;
+    public static final int MAX_PENDING_CHUNK_COUNT = 2;
     /** Compressing a smaller batch costs less than passing it to a worker. */
     private static final int MIN_WORKER_BATCH_SIZE_BYTES = 32 << 10;
 
@@ -66,6 +68,16 @@ public final class StreamWriter {
         this.context = context;
         this.appender = appender;
         this.stream = stream;
+    }
+
+    /** Returns how many chunks of one upload may wait to become durable. Called on the event loop. */
+    public static int getMaxPendingChunkCount(LoadMonitor monitor) {
+        return MAX_PENDING_CHUNK_COUNT * getBatchScale(monitor);
+    }
+
+    /** A longer interval saves fsyncs only if the limits that end a batch early grow with it. */
+    private static int getBatchScale(LoadMonitor monitor) {
+        return (int) (monitor.getAppendInterval().toMillis() / ControlSettings.APPEND_INTERVAL.toMillis());
     }
 
     /** Returns the last message id so far, once every append up to it is durable or has failed. */
@@ -102,14 +114,14 @@ public final class StreamWriter {
         boolean haveAllSessionsReturned = predecessorIndex >= 0
                 && predecessorIndex < previousBatchRecordCount
                 && ++succeededRecordCount == previousBatchRecordCount;
-        if (batchSizeBytes >= MAX_BATCH_SIZE_BYTES || keyCount >= MAX_BATCH_KEY_COUNT) {
+        LoadMonitor monitor = context.environment().getLoadMonitor();
+        if (batchSizeBytes >= MAX_BATCH_SIZE_BYTES * getBatchScale(monitor) || keyCount >= MAX_BATCH_KEY_COUNT) {
             flushTimer.cancel();
             flushBatch();
-        } else if (haveAllSessionsReturned || chunkCount >= MAX_PENDING_CHUNK_COUNT) {
+        } else if (haveAllSessionsReturned || chunkCount >= getMaxPendingChunkCount(monitor)) {
             endLinger();
         } else if (appends.size() == 1) {
-            linger.setInterval(
-                    context.environment().getLoadMonitor().getAppendInterval().toMillis(), 0);
+            linger.setInterval(monitor.getAppendInterval().toMillis(), 0);
             flushTimer = context.schedule(
                     linger.getDelayNanos(
                             context.getNanoTime(),
