@@ -35,6 +35,11 @@ final class Acceptor implements EpollIoHandle {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Acceptor.class);
     private static final long POLL_INTERVAL_NANOS = 20_000_000;
+    /** A refusal costs less in a longer series, whose code and kernel structures stay in the cache. */
+    private static final long REFUSING_POLL_INTERVAL_NANOS = 80_000_000;
+    /** That interval applies while a poll refuses this many sockets for each that it admits, and for one more. */
+    private static final int MIN_REFUSALS_PER_ADMISSION = 8;
+
     private static final int MAX_BATCH_SIZE = 64;
     /**
      * The kernel enforces a CPU quota at its ticks, or when a thread reads its CPU time. A tick is several periods of a
@@ -67,6 +72,9 @@ final class Acceptor implements EpollIoHandle {
 
     /** The time since the listen backlog was last empty. Only the accept thread writes it. */
     private volatile long backlogAgeNanos;
+
+    /** The refusals since the listen backlog was last empty, less {@link #MIN_REFUSALS_PER_ADMISSION} per admission. */
+    private long refusalSurplus;
 
     private boolean isTimerScheduled;
     private boolean isFailing;
@@ -168,6 +176,7 @@ final class Acceptor implements EpollIoHandle {
                     : handler.handleSocket(descriptor, peerAddress.getLong(1), peerAddress.getLong(1 + Long.BYTES));
             long endNanos = System.nanoTime();
             refusalNanos += isAdmitted ? 0 : endNanos - startNanos;
+            refusalSurplus += isAdmitted ? -MIN_REFUSALS_PER_ADMISSION : 1;
             startNanos = endNanos;
         }
         metrics.refusalNanos.add(refusalNanos);
@@ -177,6 +186,11 @@ final class Acceptor implements EpollIoHandle {
             return 0;
         }
         backlogAgeNanos = 0;
+        boolean isMostlyRefusing = refusalSurplus >= MIN_REFUSALS_PER_ADMISSION;
+        refusalSurplus = 0;
+        if (isMostlyRefusing && source.isCpuBusy()) {
+            return REFUSING_POLL_INTERVAL_NANOS;
+        }
         if (refusalNanos == 0 && (socketCount == 0 || !source.isCpuBusy())) {
             return 0;
         }
