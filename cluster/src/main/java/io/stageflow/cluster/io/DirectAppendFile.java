@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -13,7 +14,7 @@ import java.util.function.BooleanSupplier;
  */
 final class DirectAppendFile implements DiskFile {
     static final int BLOCK_BYTES = 4096;
-    private static final int BUFFER_BYTES = 1 << 20;
+    private static final int BUFFER_BYTES = 2 << 20;
 
     private final DiskFile cachedFile;
     private final DiskFile directFile;
@@ -33,32 +34,46 @@ final class DirectAppendFile implements DiskFile {
         this.bypassesCache = bypassesCache;
     }
 
-    /** A cached write also starts with a whole block, so that it depends on no cached page of a direct one. */
     @Override
     public void write(long offset, ByteBuffer source) throws IOException {
+        write(offset, List.of(source));
+    }
+
+    /** A cached write also starts with a whole block, so that it depends on no cached page of a direct one. */
+    @Override
+    public void write(long offset, List<ByteBuffer> sources) throws IOException {
         if (offset != endOffset) {
             throw new IllegalArgumentException("offset=" + offset + " is not endOffset=" + endOffset);
         }
-        boolean isDirect = bypassesCache.getAsBoolean();
         endOffset = -1;
-        long position = offset;
-        while (source.hasRemaining()) {
-            int repeatedBytes = (int) (position % BLOCK_BYTES);
-            int newBytes = Math.min(source.remaining(), BUFFER_BYTES - repeatedBytes);
-            int length = repeatedBytes + newBytes;
-            ByteBuffer blocks = buffer.asByteBuffer().put(repeatedBytes, source, source.position(), newBytes);
-            if (isDirect) {
-                int paddingBytes = Math.floorMod(-length, BLOCK_BYTES);
-                buffer.asSlice(length, paddingBytes).fill((byte) 0);
-                directFile.write(position - repeatedBytes, blocks.limit(length + paddingBytes));
-            } else {
-                cachedFile.write(position - repeatedBytes, blocks.limit(length));
+        ByteBuffer blocks = buffer.asByteBuffer().position((int) (offset % BLOCK_BYTES));
+        long blockOffset = offset - blocks.position();
+        for (ByteBuffer source : sources) {
+            while (source.hasRemaining()) {
+                if (!blocks.hasRemaining()) {
+                    writeBlocks(blockOffset, BUFFER_BYTES);
+                    blockOffset += BUFFER_BYTES;
+                    blocks.clear();
+                }
+                int length = Math.min(source.remaining(), blocks.remaining());
+                blocks.put(source.slice(source.position(), length));
+                source.position(source.position() + length);
             }
-            MemorySegment.copy(buffer, length - length % BLOCK_BYTES, buffer, 0, length % BLOCK_BYTES);
-            source.position(source.position() + newBytes);
-            position += newBytes;
         }
-        endOffset = position;
+        int length = blocks.position();
+        writeBlocks(blockOffset, length);
+        MemorySegment.copy(buffer, length - length % BLOCK_BYTES, buffer, 0, length % BLOCK_BYTES);
+        endOffset = blockOffset + length;
+    }
+
+    private void writeBlocks(long blockOffset, int length) throws IOException {
+        if (bypassesCache.getAsBoolean()) {
+            int paddingBytes = Math.floorMod(-length, BLOCK_BYTES);
+            buffer.asSlice(length, paddingBytes).fill((byte) 0);
+            directFile.write(blockOffset, buffer.asByteBuffer().limit(length + paddingBytes));
+        } else {
+            cachedFile.write(blockOffset, buffer.asByteBuffer().limit(length));
+        }
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +22,12 @@ class DirectAppendFileTest {
             for (int index = 0; index < 60; index++) {
                 byte[] bytes = new byte[index == 30 ? 2_500_000 : index % 7 == 0 ? 4096 : random.nextInt(1, 20_000)];
                 random.nextBytes(bytes);
-                file.write(expected.size(), ByteBuffer.wrap(bytes));
+                int splitIndex = random.nextInt(bytes.length);
+                file.write(
+                        expected.size(),
+                        List.of(
+                                ByteBuffer.wrap(bytes, 0, splitIndex),
+                                ByteBuffer.wrap(bytes, splitIndex, bytes.length - splitIndex)));
                 file.sync();
                 expected.writeBytes(bytes);
 

@@ -11,6 +11,8 @@ import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.SegmentEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -72,8 +74,6 @@ final class SegmentFiles {
     private final AtomicLong truncatedSegmentId = new AtomicLong();
 
     private final Runnable damageListener;
-    /** Direct once it has content, because a write would first copy a heap buffer. */
-    private ByteBuffer buffer = ByteBuffer.allocate(0);
 
     private @Nullable DiskFile activeFile;
     private long activeSegmentId;
@@ -145,11 +145,13 @@ final class SegmentFiles {
         }
         DiskFile file = activeFile;
         activeFile = null;
-        buffer.clear();
+        ArrayDeque<ByteBuffer> parts = new ArrayDeque<>();
+        int sizeBytes = 0;
         if (file == null) {
             activeOffset = 0;
             file = disk.openAppendFile(formatPath(++activeSegmentId), bypassesCache);
-            reserveBytes(PREFIX_SIZE_BYTES).putInt(MAGIC).putInt(FORMAT_VERSION).putInt(~FORMAT_VERSION);
+            parts.add(createPrefix(MAGIC, FORMAT_VERSION, ~FORMAT_VERSION));
+            sizeBytes = PREFIX_SIZE_BYTES;
         }
         try {
             long startPosition = activeSegmentId << 32 | activeOffset;
@@ -162,29 +164,22 @@ final class SegmentFiles {
                 int payloadSize = entry.records().stream()
                         .mapToInt(record -> record.length)
                         .sum();
-                int checksum = computeChecksum(startPosition + buffer.position(), payloadSize, header);
-                reserveBytes(PREFIX_SIZE_BYTES + header.length + payloadSize)
-                        .putInt(header.length)
-                        .putInt(payloadSize)
-                        .putInt(checksum)
-                        .put(header);
-                visitor.visitEntry(entry.header(), startPosition + buffer.position());
-                entry.records().forEach(buffer::put);
+                int checksum = computeChecksum(startPosition + sizeBytes, payloadSize, header);
+                parts.add(createPrefix(header.length, payloadSize, checksum));
+                parts.add(ByteBuffer.wrap(header));
+                entry.records().forEach(record -> parts.add(ByteBuffer.wrap(record)));
+                sizeBytes += PREFIX_SIZE_BYTES + header.length;
+                visitor.visitEntry(entry.header(), startPosition + sizeBytes);
+                sizeBytes += payloadSize;
             }
-            buffer.flip();
-            for (int offset = 0; offset < buffer.limit(); offset += MAX_UNSYNCED_BYTES) {
-                file.write(
-                        (long) activeOffset + offset,
-                        buffer.slice(offset, Math.min(MAX_UNSYNCED_BYTES, buffer.limit() - offset)));
-                file.sync();
-            }
+            writeDurably(file, activeOffset, parts);
             if (activeOffset == 0) {
                 disk.syncDirectory(DIRECTORY);
             }
-            activeOffset += buffer.limit();
+            activeOffset += sizeBytes;
             knownSizes.put(activeSegmentId, (long) activeOffset);
             activeFile = activeOffset < SEGMENT_SIZE_BYTES ? file : null;
-            return startPosition + buffer.limit();
+            return startPosition + sizeBytes;
         } finally {
             if (activeFile == null) {
                 file.close();
@@ -430,12 +425,33 @@ final class SegmentFiles {
         return true;
     }
 
-    private ByteBuffer reserveBytes(int sizeBytes) {
-        if (buffer.remaining() < sizeBytes) {
-            buffer =
-                    ByteBuffer.allocateDirect(2 * buffer.position() + sizeBytes).put(buffer.flip());
+    private static ByteBuffer createPrefix(int first, int second, int third) {
+        return ByteBuffer.allocate(PREFIX_SIZE_BYTES)
+                .putInt(first)
+                .putInt(second)
+                .putInt(third)
+                .flip();
+    }
+
+    /**
+     * Writes {@code parts} from {@code startOffset}, with a sync after each {@link #MAX_UNSYNCED_BYTES} and at the end.
+     */
+    private static void writeDurably(DiskFile file, long startOffset, ArrayDeque<ByteBuffer> parts) throws IOException {
+        for (long offset = startOffset; !parts.isEmpty(); offset += MAX_UNSYNCED_BYTES) {
+            List<ByteBuffer> sources = new ArrayList<>(parts.size());
+            for (int freeBytes = MAX_UNSYNCED_BYTES;
+                    freeBytes > 0 && !parts.isEmpty();
+                    freeBytes -= sources.getLast().remaining()) {
+                ByteBuffer part = parts.remove();
+                if (part.remaining() > freeBytes) {
+                    parts.addFirst(part.slice(freeBytes, part.remaining() - freeBytes));
+                    part.limit(freeBytes);
+                }
+                sources.add(part);
+            }
+            file.write(offset, sources);
+            file.sync();
         }
-        return buffer;
     }
 
     private static int computeChecksum(long position, int payloadSize, byte[] header) {
