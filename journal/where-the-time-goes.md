@@ -302,3 +302,11 @@ The time table's count of 464,792 items for one of them is far above every sampl
 From 100 to 300 nodes, remote body reads grew from 0.05 to 0.26 per message, searches from 1.8% to 3.3%, and writes to peers from 1.5 to 1.8 although the later build batches more.
 
 **What stands in the way of 2x.** Without the tail the ratio would be about 1.6-1.7. Beyond that, no part exceeds a tenth of the CPU, and a quarter of it is the kernel's.
+
+## 1,000 nodes
+
+Questions, written before the run. b4d3e84c held mail for 202 s at this size, because a slow node had about the CPU that an idle one needs, and no smaller cluster has nodes that small with that many peers.
+
+1. Does `bad-day` pass on 1,000 quarter-core nodes, and does a warm-up of 8 minutes make the run valid?
+2. What does a message cost there against 40 nodes of the same shape, and which parts grow?
+3. What do the busiest partition's members spend their CPU on while its index is late?
