@@ -83,6 +83,11 @@ public interface DeferredStore extends Closeable {
     /** Makes the results and their coverage durable. May block. */
     void commit() throws IOException;
 
+    /** Returns null if lost results must be computed again. Runs on the event loop, at any time. */
+    default @Nullable ResultCopier getCopier() {
+        return null;
+    }
+
     /** Answers a query of {@link DeferredClient#runQuery} from the results of {@code key}. May block. */
     Answer runQuery(int partitionId, String key, byte[] query) throws IOException;
 }

@@ -1,5 +1,8 @@
 package io.stageflow.cluster.deferred;
 
+import io.stageflow.cluster.proto.ReadExportResponse;
+import io.stageflow.cluster.proto.ReadExportRequest;
+import io.stageflow.cluster.proto.CopyResultsRequest;
 import io.stageflow.cluster.proto.CoverageRequest;
 import io.stageflow.cluster.proto.CoverageStatus;
 import io.stageflow.cluster.proto.EarlyResultsRequest;
@@ -36,6 +39,13 @@ final class DeferredMethods {
             .asReplaceable();
     static final RpcMethod<EarlySequencesRequest, EarlySequences> GET_EARLY_SEQUENCES = new RpcMethod<>(
                     109, "deferred.getEarlySequences", EarlySequencesRequest.parser(), EarlySequences.parser())
+            .asReplaceable();
+
+    static final RpcMethod<CopyResultsRequest, CoverageStatus> COPY_RESULTS = new RpcMethod<>(
+                    114, "deferred.copyResults", CopyResultsRequest.parser(), CoverageStatus.parser())
+            .asReplaceable();
+    static final RpcMethod<ReadExportRequest, ReadExportResponse> READ_EXPORT = new RpcMethod<>(
+                    115, "deferred.readExport", ReadExportRequest.parser(), ReadExportResponse.parser())
             .asReplaceable();
 
     private DeferredMethods() {}

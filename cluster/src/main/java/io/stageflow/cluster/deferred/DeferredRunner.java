@@ -63,6 +63,15 @@ public final class DeferredRunner {
                         .storeResults(request.message(), request.attachments())
                         .thenApply(Packet::of));
         rpc.registerHandler(
+                DeferredMethods.COPY_RESULTS,
+                (_, request) -> findDriver(request.message().getTarget())
+                        .importer
+                        .copyResults(request.message())
+                        .thenApply(Packet::of));
+        rpc.registerHandler(
+                DeferredMethods.READ_EXPORT,
+                (_, request) -> findDriver(request.message().getCopy().getTarget()).exporter.readExport(request.message()));
+        rpc.registerHandler(
                 DeferredMethods.QUERY_RESULTS,
                 (_, request) -> findDriver(request.message().getTarget()).store.runQuery(request.message()));
         rpc.registerHandler(

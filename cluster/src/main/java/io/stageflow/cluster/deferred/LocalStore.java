@@ -1,5 +1,6 @@
 package io.stageflow.cluster.deferred;
 
+import io.stageflow.core.graph.ResultCopier;
 import com.google.protobuf.MessageLite;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.proto.CoverageStatus;
@@ -88,6 +89,7 @@ final class LocalStore {
         requireDiskSpace();
         StoreSession session = requireGeneration(target);
         int partitionId = target.getPartitionId();
+        ResultCopier copier = session.store.getCopier();
         return CoverageStatus.newBuilder()
                 .setIncarnation(session.incarnation)
                 .setVersion(session.version)
@@ -97,6 +99,7 @@ final class LocalStore {
                 .addAllCommittedCoverage(session.committedCoverage
                         .getOrDefault(partitionId, new SequenceSet())
                         .toDeltas())
+                .setMinCopiedCount(copier == null ? 0 : copier.getMinOutputCount())
                 .setHasEarlyResults(session.earlySequences.hasSequences(partitionId))
                 .build();
     }
@@ -139,9 +142,7 @@ final class LocalStore {
         StoreSession session = requireCapacity(request.getTarget());
         int partitionId = request.getTarget().getPartitionId();
         SequenceSet offered = SequenceSet.fromDeltas(request.getOutputSequencesList());
-        SequenceSet.Range span = new SequenceSet.Range(
-                offered.getRange(0).start(),
-                offered.getRange(offered.getRangeCount() - 1).end());
+        SequenceSet.Range span = findSpan(offered);
         List<DeferredStore.Result> results = listResults(request.getSequencesList(), request.getKeysList(), values);
         SequenceSet added = new SequenceSet();
         // The next query of the key repeats the work until the results are stored.
@@ -158,6 +159,33 @@ final class LocalStore {
                     session.earlySequences.addSequences(partitionId, added);
                     return encodeEarlySequences(session, partitionId, offered);
                 });
+    }
+
+    /** Returns the session for an export or an import of {@code target}, either of which needs disk space. */
+    StoreSession requireCopySession(DeferredTarget target) {
+        requireDiskSpace();
+        return requireGeneration(target);
+    }
+
+    /** Adds {@code received}, an import that {@code session} has started. */
+    CompletableFuture<Void> storeCopy(
+            StoreSession session, DeferredTarget target, SequenceSet sequences, ResultCopier.Import received) {
+        if (!session.equals(requireCopySession(target))) {
+            throw new UnavailableException("the store has reopened during the copy of target=" + target);
+        }
+        int partitionId = target.getPartitionId();
+        return submitResults(
+                        session, partitionId, findSpan(sequences), /* sizeBytes= */ 0, Priority.CATCH_UP, _ -> received.addResults(partitionId, sequences))
+                .thenRun(() -> {
+                    sequences.listRanges().forEach(range -> session.earlySequences.removeRange(partitionId, range));
+                    session.coverage.computeIfAbsent(partitionId, _ -> new SequenceSet()).addAll(sequences);
+                });
+    }
+
+    private static SequenceSet.Range findSpan(SequenceSet sequences) {
+        return new SequenceSet.Range(
+                sequences.getRange(0).start(),
+                sequences.getRange(sequences.getRangeCount() - 1).end());
     }
 
     EarlySequences getEarlySequences(EarlySequencesRequest request) {

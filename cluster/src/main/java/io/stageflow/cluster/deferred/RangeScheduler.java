@@ -105,6 +105,7 @@ final class RangeScheduler {
     private final DeferralController deferral;
     private final ProcessorTable processors;
     private final Runnable onCreditReturned;
+    private final CopyScheduler copies;
 
     private final List<Assignment> assignments = new ArrayList<>();
     private final SequenceSet failedSequences = new SequenceSet();
@@ -132,6 +133,7 @@ final class RangeScheduler {
         this.context = context;
         this.health = context.membership().getPeerHealth();
         this.coverage = new PartitionCoverage(context, partitionId, memberIds);
+        this.copies = new CopyScheduler(context, coverage, this::selectHolders, onCreditReturned);
         this.history = history;
         this.rangeLength = getMaxRangeLength();
         this.deferral = new DeferralController(
@@ -350,10 +352,16 @@ final class RangeScheduler {
     private void assignRepair() {
         // A member that is down probably returns with its copies, or else it is replaced.
         boolean areAllLive = coverage.listLiveMembers().size() == coverage.members.size();
-        Range range = findNextRange(removeNewest(coverage.findUncovered()));
-        if (range == null && areAllLive) {
-            range = findNextRange(removeNewest(coverage.findUnderReplicated()));
+        SequenceSet missing = removeAssigned(removeNewest(coverage.findUncovered()));
+        if (missing.isEmpty() && areAllLive) {
+            missing = removeAssigned(removeNewest(coverage.findUnderReplicated()));
+            if (copies.copyFromMember(missing)) {
+                return;
+            }
+        } else if (copies.copyFromParent(missing)) {
+            return;
         }
+        Range range = findNextRange(missing);
         if (range != null) {
             assignRange(range, Urgency.REPAIR, selectHolders(range));
             return;

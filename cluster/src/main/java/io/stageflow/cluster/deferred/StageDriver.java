@@ -31,6 +31,8 @@ final class StageDriver implements DeferredClient {
 
     final LocalStore store;
     final RangeProcessor processor;
+    final ResultExporter exporter;
+    final ResultImporter importer;
     private final ProcessorTable processors;
     private final DeferredContext context;
     private final NodeEnvironment environment;
@@ -50,6 +52,9 @@ final class StageDriver implements DeferredClient {
         this.store = new LocalStore(context, memoryBytes / 5);
         this.processor = new RangeProcessor(context, bodyReader, memoryBytes * 3 / 5);
         this.processors = new ProcessorTable(context);
+        CopyTasks copyTasks = new CopyTasks(context);
+        this.exporter = new ResultExporter(context, store, copyTasks);
+        this.importer = new ResultImporter(context, store, copyTasks);
         String[] labels = {"stage", context.vertex().name()};
         Metrics metrics = environment.getMetrics();
         metrics.registerGauge(

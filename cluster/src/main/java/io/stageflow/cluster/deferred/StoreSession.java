@@ -1,5 +1,7 @@
 package io.stageflow.cluster.deferred;
 
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.graph.ResultCopier;
 import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.util.SequenceSet;
@@ -53,6 +55,14 @@ final class StoreSession {
         SequenceSet uncovered =
                 SequenceSets.computeDifference(sequences, coverage.getOrDefault(partitionId, new SequenceSet()));
         return SequenceSets.computeDifference(uncovered, earlySequences.selectSequences(partitionId, uncovered));
+    }
+
+    ResultCopier requireCopier() {
+        ResultCopier copier = store.getCopier();
+        if (copier == null) {
+            throw new UnavailableException("the store cannot copy results");
+        }
+        return copier;
     }
 
     boolean hasGeneration(DeferredTarget target) {

@@ -33,6 +33,11 @@ public enum Mechanism {
     /** Disabled: deferred stages keep up under overload too. */
     DEFERRAL,
     /**
+     * Disabled: lost results of a deferred stage are computed from the bodies, which is many times slower. Disable it
+     * to rebuild results that both holders have wrong. See {@code journal/index-copies.md}.
+     */
+    RESULT_COPIES,
+    /**
      * Disabled: stages leave no summaries, so the index reads every body, and an overload postpones all of it. That
      * gives a short overload more goodput, and costs more CPU in all. See {@code journal/summaries.md}.
      */

@@ -31,8 +31,11 @@ public final class FormatVersions {
     /** Summaries of bodies that travel with deliveries and ranges, and ranges of over 512 messages. */
     public static final int SUMMARIES = 10;
 
+    /** Requests that copy the results of a deferred stage between members. */
+    public static final int RESULT_COPIES = 12;
+
     /** The highest version that this build reads. */
-    public static final int NEWEST = SUMMARIES;
+    public static final int NEWEST = RESULT_COPIES;
 
     private FormatVersions() {}
 }

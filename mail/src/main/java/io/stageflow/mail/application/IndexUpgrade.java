@@ -83,6 +83,11 @@ final class IndexUpgrade {
         } catch (IOException | RuntimeException failure) {
             LOGGER.debug("Cannot upgrade the search index yet: {}", failure.toString());
         }
+        return isComplete();
+    }
+
+    /** Whether this node's index has no results of the earlier release, so that other nodes may copy it. */
+    boolean isComplete() {
         return Files.exists(markerFile);
     }
 

@@ -107,6 +107,7 @@ public final class MailApplication implements Application<Envelope> {
     public Graph<Envelope> createGraph() {
         IndexStage indexStage = new IndexStage(
                 getIndexDirectory(), nodeSettings.memoryBudgetBytes() / 10, nodeSettings.erasurePeriod());
+        indexStage.setExportCondition(indexUpgrade::isComplete);
         indexStage.setObserver((headerPrefix, body) ->
                 FallbackVerdict.isFallback(headerPrefix) ? FallbackList.addMessageAsync(fallbackList, body) : null);
         return MailGraph.createGraph(

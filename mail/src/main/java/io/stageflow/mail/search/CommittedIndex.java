@@ -145,11 +145,11 @@ final class CommittedIndex implements Closeable {
     }
 
     /**
-     * Adds {@code ranges} as one segment, applies {@code deletions} to all segments, and commits both with
+     * Adds {@code ranges} as one segment and the segments of {@code copies}, applies {@code deletions} to all segments, and commits both with
      * {@code partitions}.
      */
     synchronized void commitChanges(
-            List<RangeReader> ranges, List<Query> deletions, List<IndexCoverage.Partition> partitions)
+            List<RangeReader> ranges, List<ReceivedIndex> copies, List<Query> deletions, List<IndexCoverage.Partition> partitions)
             throws IOException {
         IndexCoverage coverage = IndexCoverage.newBuilder()
                 .setAnalyzerVersion(IndexSchema.ANALYZER_VERSION)
@@ -161,6 +161,9 @@ final class CommittedIndex implements Closeable {
             }
             if (!ranges.isEmpty()) {
                 writer.addIndexes(ranges.toArray(CodecReader[]::new));
+            }
+            for (ReceivedIndex copy : copies) {
+                writer.addIndexes(copy.reader().directory());
             }
             if (!deletions.isEmpty()) {
                 writer.deleteDocuments(deletions.toArray(Query[]::new));

@@ -1,5 +1,7 @@
 package io.stageflow.mail.search;
 
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.FieldsConsumer;
@@ -25,7 +27,9 @@ import org.apache.lucene.store.IndexOutput;
 public final class IndexCodec extends FilterCodec {
     private static final String NAME = "StageflowMail";
 
-    private static final PostingsFormat POSTINGS_FORMAT = new PostingsFormat(NAME) {
+    private final @Nullable BytesRef partitionTerm;
+
+    private final PostingsFormat postingsFormat = new PostingsFormat(NAME) {
         @Override
         public FieldsConsumer fieldsConsumer(SegmentWriteState state) {
             return new FieldsConsumer() {
@@ -41,7 +45,7 @@ public final class IndexCodec extends FilterCodec {
                             state.directory.createOutput(getFileName(state.segmentInfo), state.context)) {
                         CodecUtil.writeIndexHeader(
                                 output, NAME, IndexSchema.ANALYZER_VERSION, state.segmentInfo.getId(), "");
-                        new PostingsMerger(inputs, new PostingsWriter(output)).mergeFields();
+                        new PostingsMerger(inputs, new PostingsWriter(output), partitionTerm).mergeFields();
                         CodecUtil.writeFooter(output);
                     }
                 }
@@ -73,12 +77,18 @@ public final class IndexCodec extends FilterCodec {
 
     /** Lucene's service loader calls this constructor. */
     public IndexCodec() {
+        this(null);
+    }
+
+    /** Unless {@code partitionTerm} is null, it replaces that of the written documents, which must all have the same. */
+    IndexCodec(@Nullable BytesRef partitionTerm) {
         super(NAME, new Lucene104Codec());
+        this.partitionTerm = partitionTerm;
     }
 
     @Override
     public PostingsFormat postingsFormat() {
-        return POSTINGS_FORMAT;
+        return postingsFormat;
     }
 
     private static String getFileName(SegmentInfo segment) {

@@ -1,5 +1,7 @@
 package io.stageflow.mail.search;
 
+import org.apache.lucene.store.Directory;
+import java.nio.file.Files;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -68,8 +70,14 @@ final class IndexDirectory extends NIOFSDirectory {
     @Override
     public String[] listAll() throws IOException {
         return Arrays.stream(super.listAll())
-                .filter(name -> !name.startsWith(IndexVolumes.NAME_PREFIX))
+                .filter(name -> !name.startsWith(IndexVolumes.NAME_PREFIX) && !name.equals(IndexCopier.DIRECTORY_NAME))
                 .toArray(String[]::new);
+    }
+
+    /** Links the file, which {@link SegmentImport} has verified, so that adding a copy writes nothing. */
+    @Override
+    public void copyFrom(Directory source, String sourceName, String name, IOContext context) throws IOException {
+        Files.createLink(directory.resolve(name), ((IndexDirectory) source).directory.resolve(sourceName));
     }
 
     @Override

@@ -46,6 +46,9 @@ final class IndexSchema {
     static final List<String> HEADER_COLUMNS =
             List.of(SUBSTRING_COLUMN, SentDays.FIELD_NAME, "message-id", "in-reply-to", "references", "list-id");
 
+    /** No other term of {@link #KEYS} starts with it. */
+    static final char PARTITION_PREFIX = 'p';
+
     private static final int MAILBOX_TERM_BYTES = 12;
 
     private IndexSchema() {}
@@ -77,7 +80,7 @@ final class IndexSchema {
     }
 
     static BytesRef createPartitionTerm(int partitionId) {
-        return new BytesRef("p" + partitionId);
+        return new BytesRef(PARTITION_PREFIX + Integer.toString(partitionId));
     }
 
     /** Returns the term of the documents whose words are not indexed, which each search scans. */

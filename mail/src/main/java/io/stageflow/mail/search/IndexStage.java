@@ -1,5 +1,7 @@
 package io.stageflow.mail.search;
 
+import org.apache.lucene.util.IOUtils;
+import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
@@ -38,6 +40,7 @@ public final class IndexStage implements BatchedDeferredStage {
     private final Duration erasurePeriod;
     private final int batchBytes;
     private final Deque<RangeBuilder> idleBuilders = new ConcurrentLinkedDeque<>();
+    private BooleanSupplier canExport = () -> true;
     private BiFunction<ByteString, BodyReference, @Nullable CompletableFuture<?>> observer = (_, _) -> null;
 
     /**
@@ -115,6 +118,11 @@ public final class IndexStage implements BatchedDeferredStage {
         this.observer = observer;
     }
 
+    /** Lets other nodes copy this node's index only while {@code canExport} holds. Call it before the stage runs. */
+    public void setExportCondition(BooleanSupplier canExport) {
+        this.canExport = canExport;
+    }
+
     private void observeOutput(KeyedOutput output, Map<BodyReference, CompletableFuture<?>> observations) {
         var _ = observations.computeIfAbsent(
                 output.body(),
@@ -162,7 +170,9 @@ public final class IndexStage implements BatchedDeferredStage {
 
     @Override
     public DeferredStore openStore() throws IOException {
+        IOUtils.rm(directory.resolve(IndexCopier.DIRECTORY_NAME));
         IndexStore store = new IndexStore(directory, memoryBytes / 2);
+        store.setCopier(new IndexCopier(store, directory, canExport, IndexCopier.MIN_MESSAGE_COUNT));
         store.startErasure(erasurePeriod);
         return store;
     }

@@ -1,5 +1,11 @@
 package io.stageflow.mail.search;
 
+import io.stageflow.core.graph.ResultCopier;
+import org.jspecify.annotations.Nullable;
+import org.apache.lucene.util.IOUtils;
+import org.apache.lucene.index.CodecReader;
+import java.util.stream.Stream;
+import java.io.Closeable;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
@@ -24,6 +30,18 @@ final class IndexStore implements DeferredStore {
     /** Each buffered range costs a query one term lookup, and a flush one read window. */
     private static final int MAX_BUFFERED_COUNT = 256;
 
+    /** The documents of all partitions at one time, and the coverage of one. */
+    record Snapshot(SequenceSet coverage, IndexVolumes.Readers readers, List<RangeReader> ranges) implements Closeable {
+        List<CodecReader> listSegments() {
+            return Stream.concat(readers.listLeaves().stream().map(leaf -> (CodecReader) leaf.reader()), ranges.stream()).toList();
+        }
+
+        @Override
+        public void close() throws IOException {
+            readers.close();
+        }
+    }
+
     private final IndexVolumes committed;
     private final long memoryBytes;
     private final SegmentAnswerCache answerCache;
@@ -34,6 +52,9 @@ final class IndexStore implements DeferredStore {
     private final Map<Integer, SequenceSet> earlySpans = new HashMap<>();
 
     private final List<RangeReader> buffered = new ArrayList<>();
+    private final List<ReceivedIndex> copies = new ArrayList<>();
+    private volatile @Nullable ResultCopier copier;
+    private boolean isClosed;
     private Deletions deletions = new Deletions();
     private long partitionRemovalCount;
     private volatile boolean isCommitNeeded;
@@ -95,6 +116,35 @@ final class IndexStore implements DeferredStore {
         return true;
     }
 
+    /** Takes over {@code copy} and returns true, unless this store is closed. */
+    synchronized boolean addCopy(int partitionId, SequenceSet sequences, ReceivedIndex copy) {
+        if (!isClosed) {
+            copies.add(copy);
+            coverage.computeIfAbsent(partitionId, _ -> new SequenceSet()).addAll(sequences);
+            earlySpans.computeIfPresent(partitionId, (_, spans) -> SequenceSets.computeDifference(spans, sequences));
+            updateCommitNeed();
+        }
+        return !isClosed;
+    }
+
+    void setCopier(ResultCopier copier) {
+        this.copier = copier;
+    }
+
+    @Override
+    public @Nullable ResultCopier getCopier() {
+        return copier;
+    }
+
+    synchronized Snapshot acquireSnapshot(int partitionId) throws IOException {
+        IndexVolumes.Readers readers = committed.acquireReaders();
+        for (ReceivedIndex copy : copies) {
+            copy.reader().incRef();
+            readers.readers().add(copy.reader());
+        }
+        return new Snapshot(coverage.getOrDefault(partitionId, new SequenceSet()).copy(), readers, List.copyOf(buffered));
+    }
+
     /** An uncovered message may have an early result, so it is deleted too. */
     @Override
     public synchronized void removeResults(int partitionId, List<DeferredStore.Retraction> retractions) {
@@ -140,11 +190,13 @@ final class IndexStore implements DeferredStore {
     public void commit() throws IOException {
         synchronized (commitLock) {
             List<RangeReader> ranges;
+            List<ReceivedIndex> committedCopies;
             Deletions committedDeletions;
             boolean hasEarlyResults;
             List<IndexCoverage.Partition> partitions = new ArrayList<>();
             synchronized (this) {
                 ranges = List.copyOf(buffered);
+                committedCopies = List.copyOf(copies);
                 hasEarlyResults = !earlySpans.isEmpty();
                 committedDeletions = deletions;
                 deletions = new Deletions();
@@ -154,11 +206,13 @@ final class IndexStore implements DeferredStore {
                         .setRetractionCursor(getRetractionCursor(partitionId))
                         .build()));
             }
-            committed.commitChanges(ranges, committedDeletions.createQueries(), partitions, hasEarlyResults);
+            committed.commitChanges(ranges, committedCopies, committedDeletions.createQueries(), partitions, hasEarlyResults);
             synchronized (this) {
                 buffered.subList(0, ranges.size()).clear();
+                copies.removeAll(committedCopies);
                 updateCommitNeed();
             }
+            IOUtils.close(committedCopies);
         }
     }
 
@@ -178,46 +232,45 @@ final class IndexStore implements DeferredStore {
             return new DeferredStore.Answer(
                     new SequenceSet(), hits.encodeAnswer().toByteArray());
         }
-        SequenceSet covered;
-        IndexVolumes.Readers readers;
-        List<RangeReader> ranges;
+        Snapshot snapshot;
         boolean hasEarlyResults;
         long removalCount;
         synchronized (this) {
             removalCount = partitionRemovalCount;
-            covered = coverage.getOrDefault(partitionId, new SequenceSet()).copy();
+            snapshot = acquireSnapshot(partitionId);
             hasEarlyResults = !SequenceSets.computeDifference(
-                            earlySpans.getOrDefault(partitionId, new SequenceSet()), covered)
+                            earlySpans.getOrDefault(partitionId, new SequenceSet()), snapshot.coverage())
                     .isEmpty();
-            ranges = new ArrayList<>(buffered);
-            readers = committed.acquireReaders();
         }
-        try {
+        try (snapshot) {
             MailboxQuery query =
                     new MailboxQuery(partitionId, key, indexQuery, /* listsMessages= */ hasEarlyResults, hits);
-            for (LeafReaderContext leaf : readers.listLeaves()) {
+            for (LeafReaderContext leaf : snapshot.readers().listLeaves()) {
                 query.searchSegment(leaf.reader(), answerCache, removalCount);
             }
-            for (RangeReader range : ranges) {
+            for (RangeReader range : snapshot.ranges()) {
                 query.searchRange(range);
             }
         } catch (RuntimeException failure) {
             throw new IOException("the query failed: " + failure, failure);
-        } finally {
-            readers.close();
         }
-        return new DeferredStore.Answer(covered, hits.encodeAnswer().toByteArray());
+        return new DeferredStore.Answer(snapshot.coverage(), hits.encodeAnswer().toByteArray());
     }
 
     @Override
     public void close() throws IOException {
-        committed.close();
+        List<ReceivedIndex> uncommitted;
+        synchronized (this) {
+            isClosed = true;
+            uncommitted = List.copyOf(copies);
+        }
+        IOUtils.close(committed, () -> IOUtils.close(uncommitted));
     }
 
     private void updateCommitNeed() {
         long bufferedBytes =
                 buffered.stream().mapToLong(RangeReader::getSizeBytes).sum();
         isCommitNeeded =
-                bufferedBytes + deletions.getSizeBytes() > memoryBytes || buffered.size() >= MAX_BUFFERED_COUNT;
+                bufferedBytes + deletions.getSizeBytes() > memoryBytes || buffered.size() >= MAX_BUFFERED_COUNT || !copies.isEmpty();
     }
 }

@@ -94,6 +94,7 @@ final class IndexVolumes implements Closeable {
      */
     synchronized void commitChanges(
             List<RangeReader> ranges,
+            List<ReceivedIndex> copies,
             List<Query> deletions,
             List<IndexCoverage.Partition> partitions,
             boolean hasEarlyResults)
@@ -114,9 +115,9 @@ final class IndexVolumes implements Closeable {
                 kept.add(replaceCoverage(partition, SequenceSets.computeIntersection(decodeCoverage(partition), held)));
                 return replaceCoverage(partition, SequenceSets.computeDifference(decodeCoverage(partition), held));
             });
-            volume.commitChanges(List.of(), deletions, kept);
+            volume.commitChanges(List.of(), List.of(), deletions, kept);
         }
-        volumes.getLast().commitChanges(ranges, deletions, remaining);
+        volumes.getLast().commitChanges(ranges, copies, deletions, remaining);
     }
 
     /** See {@link CommittedIndex#startErasure}. */

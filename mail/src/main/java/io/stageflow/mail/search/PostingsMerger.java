@@ -1,5 +1,7 @@
 package io.stageflow.mail.search;
 
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.stream.IntStream;
 import org.apache.lucene.codecs.FieldsProducer;
@@ -12,6 +14,7 @@ import org.apache.lucene.index.MergeState;
 final class PostingsMerger {
     private final MergeState inputs;
     private final PostingsWriter writer;
+    private final @Nullable BytesRef partitionTerm;
     private final EntryCursor[] cursors;
     /** By input: the new number of its first document, or -1 if it has deletions. */
     private final int[] documentBases;
@@ -19,12 +22,14 @@ final class PostingsMerger {
     private final TermEntry filteredEntry = new TermEntry(PostingsWriter.MAX_ENTRY_BYTES);
     private final int[] documents = new int[PostingsWriter.MAX_GAPS_BYTES + 1];
 
-    PostingsMerger(MergeState inputs, PostingsWriter writer) {
+    /** See {@link IndexCodec#IndexCodec(BytesRef)} for {@code partitionTerm}. */
+    PostingsMerger(MergeState inputs, PostingsWriter writer, @Nullable BytesRef partitionTerm) {
         if (inputs.segmentInfo.maxDoc() > TermBytes.MAX_VARINT) {
             throw new IllegalArgumentException(
                     "documentCount=" + inputs.segmentInfo.maxDoc() + " exceeds " + TermBytes.MAX_VARINT);
         }
         this.inputs = inputs;
+        this.partitionTerm = partitionTerm;
         this.writer = writer;
         cursors = new EntryCursor[inputs.fieldsProducers.length];
         documentBases = IntStream.range(0, cursors.length)
@@ -40,30 +45,34 @@ final class PostingsMerger {
             for (int index = 0; index < cursors.length; index++) {
                 cursors[index] = ((PostingsReader) inputs.fieldsProducers[index]).openCursor(fieldIndex);
             }
+            BytesRef replacement = IndexSchema.INVERTED_FIELDS.get(fieldIndex).equals(IndexSchema.KEYS) ? partitionTerm : null;
             for (EntryTree tree = new EntryTree(cursors); !tree.isExhausted(); ) {
-                moveEntry(tree);
+                moveEntry(tree, replacement);
             }
             writer.endField();
         }
     }
 
-    private void moveEntry(EntryTree tree) throws IOException {
+    private void moveEntry(EntryTree tree, @Nullable BytesRef replacement) throws IOException {
         int index = tree.getWinnerIndex();
-        if (documentBases[index] >= 0) {
-            writer.addEntry(cursors[index], documentBases[index]);
+        EntryCursor entry = cursors[index];
+        if (replacement != null && entry.bytes[entry.termOffset] == IndexSchema.PARTITION_PREFIX) {
+            addLiveDocuments(entry, inputs.docMaps[index], TermBytes.addPadding(replacement), 0, replacement.length);
+        } else if (documentBases[index] >= 0) {
+            writer.addEntry(entry, documentBases[index]);
         } else {
-            addLiveDocuments(cursors[index], inputs.docMaps[index]);
+            addLiveDocuments(entry, inputs.docMaps[index], entry.bytes, entry.termOffset, entry.termLength);
         }
         tree.advanceWinner();
     }
 
-    private void addLiveDocuments(TermEntry entry, MergeState.DocMap documentMap) throws IOException {
+    private void addLiveDocuments(TermEntry entry, MergeState.DocMap documentMap, byte[] term, int offset, int length) throws IOException {
         int count = entry.decodeDocuments(documents);
         boolean isEmpty = true;
         for (int index = 0; index < count; index++) {
             int newDocument = documentMap.get(documents[index]);
             if (newDocument >= 0 && isEmpty) {
-                filteredEntry.startEntry(entry.bytes, entry.termOffset, entry.termLength, newDocument);
+                filteredEntry.startEntry(term, offset, length, newDocument);
                 isEmpty = false;
             } else if (newDocument >= 0) {
                 filteredEntry.addDocument(newDocument);

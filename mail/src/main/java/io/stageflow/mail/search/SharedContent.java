@@ -62,13 +62,13 @@ final class SharedContent {
         return new OneMergeWrappingMergePolicy(policy, merge -> new MergePolicy.OneMerge(merge.segments) {
             @Override
             public CodecReader wrapForMerge(CodecReader segment) throws IOException {
-                return segment.hasDeletions() ? deleteUnusedContent(segment) : segment;
+                return segment.hasDeletions() ? selectDocuments(segment, FixedBitSet.copyOf(segment.getLiveDocs())) : segment;
             }
         });
     }
 
-    private static CodecReader deleteUnusedContent(CodecReader segment) throws IOException {
-        FixedBitSet liveDocuments = FixedBitSet.copyOf(segment.getLiveDocs());
+    /** Returns {@code segment} with only the messages in {@code liveDocuments}, and their content. */
+    static CodecReader selectDocuments(CodecReader segment, FixedBitSet liveDocuments) throws IOException {
         updateLiveContent(segment, liveDocuments);
         return new FilterCodecReader(segment) {
             @Override

@@ -422,7 +422,7 @@ class IndexStoreTest {
         return batch.finishBatch();
     }
 
-    private static long[] decodeSequences(ByteString encoded) throws IOException {
+    static long[] decodeSequences(ByteString encoded) throws IOException {
         SequenceBitmap sequences = new SequenceBitmap();
         sequences.addEncoded(encoded);
         return sequences.toArray();

@@ -1,5 +1,6 @@
 package io.stageflow.simulation.scenario;
 
+import io.stageflow.core.graph.ResultCopier;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.util.SequenceSet;
@@ -29,6 +30,15 @@ final class ChecksumStore implements DeferredStore {
         return partitions.entrySet().stream()
                 .flatMap(entry -> entry.getValue().results().values().stream()
                         .filter(result -> map.findPartitionId(result.key()) != entry.getKey()));
+    }
+
+    List<DeferredStore.Result> listResults(int partitionId) {
+        return List.copyOf(partitions.getOrDefault(partitionId, createPartition()).results().values());
+    }
+
+    @Override
+    public ResultCopier getCopier() {
+        return new ChecksumCopier(this);
     }
 
     void discardUncommittedResults() {
