@@ -24,7 +24,7 @@ final class PeakSearch {
 
     private static final double UNLIMITED_WARM_UP_SHARE = 0.6;
     private static final double WARM_UP_SIZE_FACTOR = 0.2;
-    private static final int WARM_UP_BURST_INTERVAL_SECONDS = 10;
+    private static final int WARM_UP_BURST_INTERVAL_STEPS = 10;
     private static final double WARM_UP_BURST_FACTOR = 6;
 
     /** One peak. */
@@ -118,7 +118,8 @@ final class PeakSearch {
             for (int saturatedStepCount = 0; saturatedStepCount < SATURATED_STEP_COUNT; ) {
                 run.limitAllButCompilers();
                 generator.setOrdinaryRate(2 * bestRate);
-                double acceptedRate = observeAcceptedRate(run, "ramp", generator);
+                double acceptedRate = computeAcceptedRate(
+                        run.observePhase("ramp", STEP_DURATION, generator).getTotal());
                 saturatedStepCount += acceptedRate < 1.2 * bestRate ? 1 : 0;
                 bestRate = Math.max(bestRate, acceptedRate);
             }
@@ -143,15 +144,20 @@ final class PeakSearch {
 
             double maxRate = WARM_UP_RATE_PER_NODE * run.listNodeIds().size();
             double rate = Math.min(maxRate, run.getModerateRate());
-            for (int second = 1; second <= run.options.warmUp.toSeconds(); second++) {
-                if (second >= UNLIMITED_WARM_UP_SHARE * run.options.warmUp.toSeconds()) {
+            double seconds = 0.5;
+            // In a large group, a step can take two seconds.
+            for (int step = 1; seconds < run.options.warmUp.toSeconds(); step++) {
+                if (seconds >= UNLIMITED_WARM_UP_SHARE * run.options.warmUp.toSeconds()) {
                     run.limitAllButCompilers();
                 }
                 generator.setOrdinaryRate(rate);
-                if (second % WARM_UP_BURST_INTERVAL_SECONDS == 0) {
+                if (step % WARM_UP_BURST_INTERVAL_STEPS == 0) {
                     generator.setRate(WARM_UP_BURST_FACTOR * rate);
                 }
-                rate = Math.clamp(2 * observeAcceptedRate(run, "warm_up", generator), rate, maxRate);
+                Interval total =
+                        run.observePhase("warm_up", STEP_DURATION, generator).getTotal();
+                seconds += total.seconds();
+                rate = Math.clamp(2 * computeAcceptedRate(total), rate, maxRate);
             }
         }
         run.removeCpuLimits();
@@ -159,9 +165,7 @@ final class PeakSearch {
         run.limitCpu();
     }
 
-    private static double observeAcceptedRate(BenchRun run, String phase, LoadGenerator generator)
-            throws IOException, InterruptedException {
-        Interval total = run.observePhase(phase, STEP_DURATION, generator).getTotal();
+    private static double computeAcceptedRate(Interval total) {
         return total.getCount(Counter.ACCEPTED) / Math.max(1, total.seconds());
     }
 
