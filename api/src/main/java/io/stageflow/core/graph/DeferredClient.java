@@ -24,8 +24,8 @@ public interface DeferredClient {
             DeferredStore.Partition partition, SequenceSet sequences, List<DeferredStore.Result> results) {}
 
     /**
-     * Discards this node's results, which the cluster then computes again at low priority, or copies if the store has a {@link ResultCopier}. Queries use the second copy
-     * meanwhile, so rebuild one node at a time.
+     * Discards this node's results, which the cluster then computes again at low priority, or copies if the store has a
+     * {@link ResultCopier}. Queries use the second copy meanwhile, so rebuild one node at a time.
      */
     CompletableFuture<Void> rebuildLocalStore();
 }

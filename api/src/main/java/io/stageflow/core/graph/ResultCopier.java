@@ -8,8 +8,8 @@ import java.io.IOException;
  * Copies results between the {@link DeferredStore}s of two nodes, so that a lost store, a slot move or a split need not
  * process the outputs again. After any exception, the runtime processes them instead.
  *
- * <p>Exports and imports may block, except in {@link Import#addResults}, and run concurrently with those of the store. The runtime
- * calls the methods of one export or import one at a time, and closes it last.
+ * <p>Exports and imports may block, except in {@link Import#addResults}, and run concurrently with those of the store.
+ * The runtime calls the methods of one export or import one at a time, and closes it last.
  */
 public interface ResultCopier {
     /** The results that a store had for some sequences when the export started. */

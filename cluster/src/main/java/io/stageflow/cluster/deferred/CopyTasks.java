@@ -1,8 +1,8 @@
 package io.stageflow.cluster.deferred;
 
 import io.stageflow.cluster.io.Futures;
-import io.stageflow.core.scheduler.TaskExecutor;
 import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.scheduler.TaskExecutor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,7 +37,8 @@ final class CopyTasks {
 
     /** Runs {@code task}, which may compute for minutes, on a thread of low priority. */
     <T> CompletableFuture<T> submitPreparation(Callable<T> task) {
-        int threadCount = Math.min(MAX_THREAD_COUNT, context.environment().getWorkers().getThreadCount());
+        int threadCount =
+                Math.min(MAX_THREAD_COUNT, context.environment().getWorkers().getThreadCount());
         return submitTask(
                 preparationExecutors.computeIfAbsent(
                         Math.floorMod(preparationCount++, threadCount),
@@ -58,8 +59,8 @@ final class CopyTasks {
     }
 
     /**
-     * Completes when {@code future} does, or else in time for the caller's timeout. The caller then asks again, so
-     * that it notices a lost reply or a paused node within seconds, however long the work takes.
+     * Completes when {@code future} does, or else in time for the caller's timeout. The caller then asks again, so that
+     * it notices a lost reply or a paused node within seconds, however long the work takes.
      */
     CompletableFuture<Boolean> awaitBriefly(CompletableFuture<?> future) {
         CompletableFuture<Boolean> isDone = new CompletableFuture<>();
@@ -78,7 +79,10 @@ final class CopyTasks {
             try {
                 return task.call();
             } catch (IOException | RuntimeException failure) {
-                LOGGER.warn("A copy of results of stage={} failed: {}", context.vertex().name(), failure.toString());
+                LOGGER.warn(
+                        "A copy of results of stage={} failed: {}",
+                        context.vertex().name(),
+                        failure.toString());
                 throw new IOException("the copy failed: " + failure, failure);
             }
         });

@@ -1,7 +1,5 @@
 package io.stageflow.cluster.deferred;
 
-import io.stageflow.cluster.proto.ReadExportResponse;
-import io.stageflow.cluster.proto.ReadExportRequest;
 import io.stageflow.cluster.proto.CopyResultsRequest;
 import io.stageflow.cluster.proto.CoverageRequest;
 import io.stageflow.cluster.proto.CoverageStatus;
@@ -10,6 +8,8 @@ import io.stageflow.cluster.proto.EarlySequences;
 import io.stageflow.cluster.proto.EarlySequencesRequest;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
+import io.stageflow.cluster.proto.ReadExportRequest;
+import io.stageflow.cluster.proto.ReadExportResponse;
 import io.stageflow.cluster.proto.ResultQueryRequest;
 import io.stageflow.cluster.proto.ResultQueryResponse;
 import io.stageflow.cluster.proto.StoreResultsRequest;

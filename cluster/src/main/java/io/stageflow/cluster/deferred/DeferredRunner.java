@@ -70,7 +70,9 @@ public final class DeferredRunner {
                         .thenApply(Packet::of));
         rpc.registerHandler(
                 DeferredMethods.READ_EXPORT,
-                (_, request) -> findDriver(request.message().getCopy().getTarget()).exporter.readExport(request.message()));
+                (_, request) -> findDriver(request.message().getCopy().getTarget())
+                        .exporter
+                        .readExport(request.message()));
         rpc.registerHandler(
                 DeferredMethods.QUERY_RESULTS,
                 (_, request) -> findDriver(request.message().getTarget()).store.runQuery(request.message()));

@@ -1,6 +1,5 @@
 package io.stageflow.cluster.deferred;
 
-import io.stageflow.core.graph.ResultCopier;
 import com.google.protobuf.MessageLite;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.proto.CoverageStatus;
@@ -15,6 +14,7 @@ import io.stageflow.cluster.proto.StoreResultsRequest;
 import io.stageflow.cluster.proto.StoreResultsResponse;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.graph.ResultCopier;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
@@ -175,10 +175,17 @@ final class LocalStore {
         }
         int partitionId = target.getPartitionId();
         return submitResults(
-                        session, partitionId, findSpan(sequences), /* sizeBytes= */ 0, Priority.CATCH_UP, _ -> received.addResults(partitionId, sequences))
+                        session,
+                        partitionId,
+                        findSpan(sequences),
+                        /* sizeBytes= */ 0,
+                        Priority.CATCH_UP,
+                        _ -> received.addResults(partitionId, sequences))
                 .thenRun(() -> {
                     sequences.listRanges().forEach(range -> session.earlySequences.removeRange(partitionId, range));
-                    session.coverage.computeIfAbsent(partitionId, _ -> new SequenceSet()).addAll(sequences);
+                    session.coverage
+                            .computeIfAbsent(partitionId, _ -> new SequenceSet())
+                            .addAll(sequences);
                 });
     }
 

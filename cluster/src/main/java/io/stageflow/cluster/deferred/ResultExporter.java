@@ -1,6 +1,5 @@
 package io.stageflow.cluster.deferred;
 
-import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.proto.CopyResultsRequest;
 import io.stageflow.cluster.proto.DeferredTarget;
@@ -10,6 +9,7 @@ import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.ResultCopier;
 import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import java.util.HashMap;
@@ -71,7 +71,8 @@ final class ResultExporter {
                 long lastSequence = context.outputs().getLastSequence(source.getPartitionId());
                 sequences.removeRange(lastSequence + 1, Long.MAX_VALUE);
             }
-            chunk = tasks.submitPreparation(() -> session.requireCopier().startExport(source.getPartitionId(), sequences))
+            chunk = tasks.submitPreparation(
+                            () -> session.requireCopier().startExport(source.getPartitionId(), sequences))
                     .thenCompose(started -> {
                         export = started;
                         if (store.requireCopySession(source).incarnation != incarnation
@@ -107,7 +108,8 @@ final class ResultExporter {
         private void runStep(SequenceSet remaining, CompletableFuture<Void> result) {
             SequenceSet.Range first = remaining.getRange(0);
             long endSequence = Math.min(first.end(), first.start() + STEP_LENGTH);
-            List<KeyedOutput> outputs = context.outputs().readOutputs(target.getPartitionId(), first.start(), endSequence);
+            List<KeyedOutput> outputs =
+                    context.outputs().readOutputs(target.getPartitionId(), first.start(), endSequence);
             List<KeyedOutput> received =
                     outputs.stream().filter(context.vertex()::receivesOutput).toList();
             if (isClosed
@@ -115,8 +117,11 @@ final class ResultExporter {
                     || outputs.size() != endSequence - first.start()
                     || (!received.isEmpty()
                             && context.outputs()
-                                    .lacksKey(source.getPartitionId(), received.getFirst().key()))) {
-                result.completeExceptionally(new UnavailableException("the local replicas cannot supply target=" + target));
+                                    .lacksKey(
+                                            source.getPartitionId(),
+                                            received.getFirst().key()))) {
+                result.completeExceptionally(
+                        new UnavailableException("the local replicas cannot supply target=" + target));
                 return;
             }
             SequenceSet omitted = SequenceSets.createRange(first.start(), endSequence);

@@ -1,9 +1,9 @@
 package io.stageflow.cluster.deferred;
 
-import io.stageflow.core.graph.UnavailableException;
-import io.stageflow.core.graph.ResultCopier;
 import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.graph.ResultCopier;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import java.util.HashMap;

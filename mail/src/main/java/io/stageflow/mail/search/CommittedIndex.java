@@ -145,11 +145,14 @@ final class CommittedIndex implements Closeable {
     }
 
     /**
-     * Adds {@code ranges} as one segment and the segments of {@code copies}, applies {@code deletions} to all segments, and commits both with
-     * {@code partitions}.
+     * Adds {@code ranges} as one segment and the segments of {@code copies}, applies {@code deletions} to all segments,
+     * and commits both with {@code partitions}.
      */
     synchronized void commitChanges(
-            List<RangeReader> ranges, List<ReceivedIndex> copies, List<Query> deletions, List<IndexCoverage.Partition> partitions)
+            List<RangeReader> ranges,
+            List<ReceivedIndex> copies,
+            List<Query> deletions,
+            List<IndexCoverage.Partition> partitions)
             throws IOException {
         IndexCoverage coverage = IndexCoverage.newBuilder()
                 .setAnalyzerVersion(IndexSchema.ANALYZER_VERSION)

@@ -1,6 +1,5 @@
 package io.stageflow.mail.search;
 
-import org.jspecify.annotations.Nullable;
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import io.stageflow.core.util.SequenceSet;
@@ -14,6 +13,7 @@ import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.Bits;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code segments} of one export, which have every document of the partition's {@code sequences}. Filtering a
@@ -39,7 +39,8 @@ record ExportSelection(int partitionId, List<CodecReader> segments, SequenceSet 
         List<CodecReader> segments = new ArrayList<>();
         LongStream.Builder selected = LongStream.builder();
         LongStream.Builder others = LongStream.builder();
-        long startSequence = requested.isEmpty() ? Long.MAX_VALUE : requested.getRange(0).start();
+        long startSequence =
+                requested.isEmpty() ? Long.MAX_VALUE : requested.getRange(0).start();
         long selectedEnd = 0;
         long endSequence = Long.MAX_VALUE;
         int messageCount = 0;
@@ -109,7 +110,9 @@ record ExportSelection(int partitionId, List<CodecReader> segments, SequenceSet 
         visitMessages(segment, segment.getLiveDocs(), partitionId, visitor);
     }
 
-    private static void visitMessages(CodecReader segment, @Nullable Bits liveDocuments, int partitionId, MessageVisitor visitor) throws IOException {
+    private static void visitMessages(
+            CodecReader segment, @Nullable Bits liveDocuments, int partitionId, MessageVisitor visitor)
+            throws IOException {
         DocIdSetIterator documents = SharedContent.findDocuments(segment, IndexSchema.createPartitionTerm(partitionId));
         DocIdSetIterator contents = SharedContent.findDocuments(segment, IndexSchema.createContentTerm());
         NumericDocValues sequences = segment.getNumericDocValues(IndexSchema.SEQUENCE);

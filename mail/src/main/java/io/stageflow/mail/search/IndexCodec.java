@@ -1,7 +1,5 @@
 package io.stageflow.mail.search;
 
-import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.FieldsConsumer;
@@ -19,6 +17,8 @@ import org.apache.lucene.index.SegmentReadState;
 import org.apache.lucene.index.SegmentWriteState;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lucene's codec with a postings format whose merge copies postings without decoding them.
@@ -80,7 +80,9 @@ public final class IndexCodec extends FilterCodec {
         this(null);
     }
 
-    /** Unless {@code partitionTerm} is null, it replaces that of the written documents, which must all have the same. */
+    /**
+     * Unless {@code partitionTerm} is null, it replaces that of the written documents, which must all have the same.
+     */
     IndexCodec(@Nullable BytesRef partitionTerm) {
         super(NAME, new Lucene104Codec());
         this.partitionTerm = partitionTerm;

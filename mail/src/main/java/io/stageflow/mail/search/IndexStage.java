@@ -1,7 +1,5 @@
 package io.stageflow.mail.search;
 
-import org.apache.lucene.util.IOUtils;
-import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
@@ -23,6 +21,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**

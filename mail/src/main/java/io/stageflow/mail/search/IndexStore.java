@@ -1,16 +1,12 @@
 package io.stageflow.mail.search;
 
-import io.stageflow.core.graph.ResultCopier;
-import org.jspecify.annotations.Nullable;
-import org.apache.lucene.util.IOUtils;
-import org.apache.lucene.index.CodecReader;
-import java.util.stream.Stream;
-import java.io.Closeable;
 import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.graph.ResultCopier;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.proto.IndexCoverage;
 import io.stageflow.mail.proto.IndexQuery;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index of one node: the {@link IndexVolumes} and the ranges received since. Queries read both, so a document is
@@ -33,7 +33,9 @@ final class IndexStore implements DeferredStore {
     /** The documents of all partitions at one time, and the coverage of one. */
     record Snapshot(SequenceSet coverage, IndexVolumes.Readers readers, List<RangeReader> ranges) implements Closeable {
         List<CodecReader> listSegments() {
-            return Stream.concat(readers.listLeaves().stream().map(leaf -> (CodecReader) leaf.reader()), ranges.stream()).toList();
+            return Stream.concat(
+                            readers.listLeaves().stream().map(leaf -> (CodecReader) leaf.reader()), ranges.stream())
+                    .toList();
         }
 
         @Override
@@ -142,7 +144,8 @@ final class IndexStore implements DeferredStore {
             copy.reader().incRef();
             readers.readers().add(copy.reader());
         }
-        return new Snapshot(coverage.getOrDefault(partitionId, new SequenceSet()).copy(), readers, List.copyOf(buffered));
+        return new Snapshot(
+                coverage.getOrDefault(partitionId, new SequenceSet()).copy(), readers, List.copyOf(buffered));
     }
 
     /** An uncovered message may have an early result, so it is deleted too. */
@@ -206,7 +209,8 @@ final class IndexStore implements DeferredStore {
                         .setRetractionCursor(getRetractionCursor(partitionId))
                         .build()));
             }
-            committed.commitChanges(ranges, committedCopies, committedDeletions.createQueries(), partitions, hasEarlyResults);
+            committed.commitChanges(
+                    ranges, committedCopies, committedDeletions.createQueries(), partitions, hasEarlyResults);
             synchronized (this) {
                 buffered.subList(0, ranges.size()).clear();
                 copies.removeAll(committedCopies);
@@ -270,7 +274,8 @@ final class IndexStore implements DeferredStore {
     private void updateCommitNeed() {
         long bufferedBytes =
                 buffered.stream().mapToLong(RangeReader::getSizeBytes).sum();
-        isCommitNeeded =
-                bufferedBytes + deletions.getSizeBytes() > memoryBytes || buffered.size() >= MAX_BUFFERED_COUNT || !copies.isEmpty();
+        isCommitNeeded = bufferedBytes + deletions.getSizeBytes() > memoryBytes
+                || buffered.size() >= MAX_BUFFERED_COUNT
+                || !copies.isEmpty();
     }
 }

@@ -1,11 +1,11 @@
 package io.stageflow.mail.search;
 
-import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.stream.IntStream;
 import org.apache.lucene.codecs.FieldsProducer;
 import org.apache.lucene.index.MergeState;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the postings of ranges or segments. It copies them without decoding, unless their segment has deletions, so
@@ -45,7 +45,8 @@ final class PostingsMerger {
             for (int index = 0; index < cursors.length; index++) {
                 cursors[index] = ((PostingsReader) inputs.fieldsProducers[index]).openCursor(fieldIndex);
             }
-            BytesRef replacement = IndexSchema.INVERTED_FIELDS.get(fieldIndex).equals(IndexSchema.KEYS) ? partitionTerm : null;
+            BytesRef replacement =
+                    IndexSchema.INVERTED_FIELDS.get(fieldIndex).equals(IndexSchema.KEYS) ? partitionTerm : null;
             for (EntryTree tree = new EntryTree(cursors); !tree.isExhausted(); ) {
                 moveEntry(tree, replacement);
             }
@@ -66,7 +67,8 @@ final class PostingsMerger {
         tree.advanceWinner();
     }
 
-    private void addLiveDocuments(TermEntry entry, MergeState.DocMap documentMap, byte[] term, int offset, int length) throws IOException {
+    private void addLiveDocuments(TermEntry entry, MergeState.DocMap documentMap, byte[] term, int offset, int length)
+            throws IOException {
         int count = entry.decodeDocuments(documents);
         boolean isEmpty = true;
         for (int index = 0; index < count; index++) {

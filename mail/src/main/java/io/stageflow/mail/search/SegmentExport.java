@@ -1,7 +1,5 @@
 package io.stageflow.mail.search;
 
-import org.apache.lucene.index.TieredMergePolicy;
-import org.apache.lucene.index.MergePolicy;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.core.graph.ResultCopier;
 import io.stageflow.core.util.SequenceSet;
@@ -17,7 +15,9 @@ import java.util.List;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.SerialMergeScheduler;
+import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOUtils;

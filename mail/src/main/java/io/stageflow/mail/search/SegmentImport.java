@@ -13,7 +13,9 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the files of a {@link SegmentExport} to a temporary directory, and verifies them before the store gets them. */
+/**
+ * Writes the files of a {@link SegmentExport} to a temporary directory, and verifies them before the store gets them.
+ */
 final class SegmentImport implements ResultCopier.Import {
     /** One sync of a whole segment would delay the syncs that acknowledgments wait for. */
     private static final int CHUNKS_PER_SYNC = 8;

@@ -62,7 +62,9 @@ final class SharedContent {
         return new OneMergeWrappingMergePolicy(policy, merge -> new MergePolicy.OneMerge(merge.segments) {
             @Override
             public CodecReader wrapForMerge(CodecReader segment) throws IOException {
-                return segment.hasDeletions() ? selectDocuments(segment, FixedBitSet.copyOf(segment.getLiveDocs())) : segment;
+                return segment.hasDeletions()
+                        ? selectDocuments(segment, FixedBitSet.copyOf(segment.getLiveDocs()))
+                        : segment;
             }
         });
     }

@@ -177,7 +177,8 @@ class IndexCopierTest {
             store.addResults(partitionId, new SequenceSet.Range(start, start + RANGE_LENGTH), results);
             if (random.nextInt(6) == 0) {
                 long sequence = start + random.nextInt(RANGE_LENGTH);
-                store.removeResults(partitionId, List.of(new DeferredStore.Retraction(sequence, "user" + sequence % 3)));
+                store.removeResults(
+                        partitionId, List.of(new DeferredStore.Retraction(sequence, "user" + sequence % 3)));
                 store.commit();
             }
         }
@@ -204,8 +205,8 @@ class IndexCopierTest {
         }
     }
 
-    private static void assertSameAnswers(IndexStore source, IndexStore target, int targetPartitionId, SequenceSet absent)
-            throws IOException {
+    private static void assertSameAnswers(
+            IndexStore source, IndexStore target, int targetPartitionId, SequenceSet absent) throws IOException {
         for (int userIndex = 0; userIndex < 3; userIndex++) {
             assertThat(listHits(target, targetPartitionId, userIndex))
                     .isEqualTo(listHits(source, 0, userIndex).stream()

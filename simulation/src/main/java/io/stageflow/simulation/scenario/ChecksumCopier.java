@@ -11,7 +11,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Copies the results of a {@link ChecksumStore}, one per chunk. Its exports are short, so that a copy takes several. */
+/**
+ * Copies the results of a {@link ChecksumStore}, one per chunk. Its exports are short, so that a copy takes several.
+ */
 final class ChecksumCopier implements ResultCopier {
     private static final int MAX_EXPORT_LENGTH = 8;
 

@@ -1,8 +1,8 @@
 package io.stageflow.simulation.scenario;
 
-import io.stageflow.core.graph.ResultCopier;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.graph.ResultCopier;
 import io.stageflow.core.util.SequenceSet;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -33,7 +33,10 @@ final class ChecksumStore implements DeferredStore {
     }
 
     List<DeferredStore.Result> listResults(int partitionId) {
-        return List.copyOf(partitions.getOrDefault(partitionId, createPartition()).results().values());
+        return List.copyOf(partitions
+                .getOrDefault(partitionId, createPartition())
+                .results()
+                .values());
     }
 
     @Override
