@@ -90,9 +90,22 @@ public final class PeerHealth {
         this.relativeColdness = relativeColdness;
     }
 
-    /** The process will end soon. It counts as slow from now on, so that it and its partners move its work away. */
+    /**
+     * The process will end soon. It counts as busy from now on, so that its work moves away. As a slow node, it would
+     * make its partitions refuse requests if another member is slow after its own restart.
+     */
     public void markStopping() {
         isStopping = true;
+    }
+
+    /** Whether a live partner is healthy, and so could take over work. */
+    public boolean hasHealthyPartner() {
+        return partnerReports.keySet().stream()
+                .anyMatch(id -> !isSuspected(id) && getCondition(id) == NodeCondition.HEALTHY);
+    }
+
+    public boolean isStopping() {
+        return isStopping;
     }
 
     public void recordLatency(int nodeId, Resource resource, double latencyNanos) {
@@ -262,7 +275,7 @@ public final class PeerHealth {
 
     /** Unlike {@link #isSlow}, ignores a single stall. */
     public boolean isLocalNodeSlow() {
-        return slowFlag.isSet() || starvation.isStarved() || isStopping;
+        return slowFlag.isSet() || starvation.isStarved();
     }
 
     /** Whether this node is slow, and its CPU is a cause. */
@@ -330,8 +343,9 @@ public final class PeerHealth {
                 isSlow || offloadLevel > BUSY_OFFLOAD_LEVEL || isOverloadedAlone || isInterrupted(load, cpuNanos),
                 isDecaying ? 0 : 1);
 
-        NodeCondition condition =
-                busyFlag.isSet() || starvation.isBacklogged() ? NodeCondition.BUSY : NodeCondition.HEALTHY;
+        NodeCondition condition = busyFlag.isSet() || starvation.isBacklogged() || isStopping
+                ? NodeCondition.BUSY
+                : NodeCondition.HEALTHY;
         if (isStalled || isLocalNodeSlow()) {
             condition = isStalled ? NodeCondition.STALLED : NodeCondition.SLOW;
         }
@@ -340,7 +354,7 @@ public final class PeerHealth {
                 diskNanos,
                 networkNanos,
                 isOverloaded.getAsBoolean() ? 1 : load.cpuUtilization(),
-                offloadLevel,
+                isStopping ? OffloadController.MAX_LEVEL : offloadLevel,
                 condition);
         return localReport;
     }

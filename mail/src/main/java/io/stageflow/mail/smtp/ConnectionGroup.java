@@ -45,6 +45,8 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
     /** Connections from a load balancer whose PROXY header has not arrived. */
     private final AtomicInteger unidentifiedChannelCount = new AtomicInteger();
 
+    private boolean isClosing;
+
     ConnectionGroup(EventLoop eventLoop, SessionContext context) {
         this.eventLoop = eventLoop;
         this.context = context;
@@ -102,7 +104,7 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
 
     /** Applies {@code action} to each connection, and returns a future that completes when all are closed. */
     CompletableFuture<Void> closeConnections(Consumer<SmtpConnection> action) {
-        timeoutCheck.cancel(false);
+        isClosing = true;
         List.copyOf(connections).forEach(action);
         checkDrained();
         return drained;
@@ -130,9 +132,8 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
 
     private void admitProxiedClient(Channel channel, InetAddress clientAddress) {
         IpRange address = IpRange.fromAddress(clientAddress);
-        SenderAdmission.Decision decision = timeoutCheck.isCancelled()
-                ? SenderAdmission.Refusal.BUSY
-                : admission.admitConnection(address.high(), address.low());
+        SenderAdmission.Decision decision =
+                isClosing ? SenderAdmission.Refusal.BUSY : admission.admitConnection(address.high(), address.low());
         if (decision instanceof SenderAdmission.Permit permit) {
             openConnection(channel, clientAddress, permit, openSourceSession());
         } else {
@@ -183,7 +184,8 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
     }
 
     private void checkDrained() {
-        if (connections.isEmpty() && timeoutCheck.isCancelled()) {
+        if (connections.isEmpty() && isClosing) {
+            timeoutCheck.cancel(false);
             drained.complete(null);
         }
     }

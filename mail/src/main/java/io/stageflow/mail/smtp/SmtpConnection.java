@@ -32,6 +32,9 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
     /** RFC 5321 4.5.3.2.7. */
     static final int IDLE_TIMEOUT_SECONDS = 300;
 
+    /** Postfix keeps an unused connection for this long. */
+    static final int SHUTDOWN_IDLE_SECONDS = 2;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(SmtpConnection.class);
     private static final int READ_AHEAD_BYTES = 8 * 1024;
     /** When a client shuts down its output, Netty reads the whole socket buffer despite backpressure. */
@@ -62,6 +65,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
     private boolean isInputShutDown;
     private boolean isShutdownRequested;
     private boolean isLastTransaction;
+    private boolean closesWhenIdle;
     private int idleSeconds;
     private double stalledSeconds;
     private long contentBytesSinceCheck;
@@ -203,15 +207,23 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
         processInput();
     }
 
-    /** Closes the connection with 421 as soon as it has no transaction in progress. */
+    /** Closes the connection with 421 once its client pauses between transactions. */
+    void requestShutdownWhenIdle() {
+        closesWhenIdle = true;
+    }
+
+    /** Replies 421 to the first command outside a transaction. */
     void requestShutdownAfterTransaction() {
         isLastTransaction = true;
-        processInput();
     }
 
     /** Runs once a second. Counting calls instead of time keeps a pause of the process from expiring connections. */
     void checkTimeouts() {
         idleSeconds++;
+        if (closesWhenIdle && idleSeconds > SHUTDOWN_IDLE_SECONDS && isBetweenTransactions()) {
+            requestShutdown();
+            return;
+        }
         if (state == State.READY) {
             stalledSeconds = Math.max(
                     0,
@@ -234,6 +246,10 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
             }
             closeChannel();
         }
+    }
+
+    private boolean isBetweenTransactions() {
+        return state == State.READY && !session.hasTransaction();
     }
 
     private <T> void awaitFuture(
@@ -269,7 +285,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         isProcessing = true;
-        isShutdownRequested |= isLastTransaction && state == State.READY && !session.hasTransaction();
+        isShutdownRequested |= isLastTransaction && input.isReadable() && isBetweenTransactions();
         if ((isShutdownRequested || context.source().isCpuStarved())
                 && state != State.COMMITTING
                 && state != State.CLOSED) {

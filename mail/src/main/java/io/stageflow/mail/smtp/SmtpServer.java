@@ -42,8 +42,8 @@ public final class SmtpServer implements AutoCloseable {
     private static final int LISTEN_BACKLOG = 4096;
     private static final int DRAIN_TIMEOUT_SECONDS = 10;
 
-    /** Most senders have no further message by then, so a stop refuses none of their mail. */
-    private static final int SESSION_TIMEOUT_SECONDS = 3;
+    /** A sender that gets 421 and knows no other address defers the rest of its mail by minutes. */
+    private static final int SESSION_TIMEOUT_SECONDS = 20;
 
     private final EventLoopGroup eventLoops;
     private final SessionContext context;
@@ -149,7 +149,7 @@ public final class SmtpServer implements AutoCloseable {
     /** Like {@link #close}, but first lets the open sessions end, and then the transactions in progress. */
     public synchronized void closeGracefully() {
         listeners.forEach(SmtpServer::closeListener);
-        closeConnections(_ -> {}, SESSION_TIMEOUT_SECONDS);
+        closeConnections(SmtpConnection::requestShutdownWhenIdle, SESSION_TIMEOUT_SECONDS);
         closeConnections(SmtpConnection::requestShutdownAfterTransaction, DRAIN_TIMEOUT_SECONDS);
         close();
     }

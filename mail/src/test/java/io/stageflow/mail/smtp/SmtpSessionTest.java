@@ -257,8 +257,13 @@ class SmtpSessionTest {
     }
 
     @Test
-    void closesAnIdleSessionAtAGracefulShutdown() {
-        session.connection.requestShutdownAfterTransaction();
+    void closesOnlyAnIdleSessionAtAGracefulShutdown() {
+        session.connection.requestShutdownWhenIdle();
+        advanceSeconds(SmtpConnection.SHUTDOWN_IDLE_SECONDS);
+        expectCodes(MAIL, 250);
+        advanceSeconds(SmtpConnection.SHUTDOWN_IDLE_SECONDS + 1);
+        expectCodes("RSET\r\n", 250);
+        advanceSeconds(SmtpConnection.SHUTDOWN_IDLE_SECONDS + 1);
         assertThat(session.readCodes()).containsExactly(421);
         assertThat(session.channel.isOpen()).isFalse();
     }

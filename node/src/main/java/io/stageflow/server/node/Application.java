@@ -36,7 +36,7 @@ public interface Application<I> {
     void startFrontEnds(Services<I> services) throws IOException;
 
     /**
-     * Called before a planned stop, to answer the requests in progress within 30 s. Clients would otherwise repeat
+     * Called before a planned stop, to answer the requests in progress within 45 s. Clients would otherwise repeat
      * them.
      */
     default void stopFrontEnds() {}

@@ -91,7 +91,7 @@ public record NodeSettings(
                 settings.find("replacement_delay_seconds", Settings.createIntegerParser(1, Integer.MAX_VALUE))
                         .map(Duration::ofSeconds)
                         .orElse(ClusterAdministration.DEFAULT_REPLACEMENT_DELAY),
-                Duration.ofSeconds(settings.find("stop_delay_seconds", Settings.createIntegerParser(0, 45))
+                Duration.ofSeconds(settings.find("stop_delay_seconds", Settings.createIntegerParser(0, 30))
                         .orElse(DEFAULT_STOP_DELAY_SECONDS)),
                 settings.find("erasure_period", Settings::parseDuration).orElse(NodeEnvironment.DEFAULT_ERASURE_PERIOD),
                 settings.find("relay_min_node_count", Settings.createIntegerParser(0, MAX_NODE_ID))

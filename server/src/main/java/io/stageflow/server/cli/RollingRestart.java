@@ -72,7 +72,7 @@ final class RollingRestart {
                 cluster.nodes().stream().filter(ClusterStatus.Node::holdsData).count();
         for (List<Integer> nodeIds : steps) {
             double loadFactor = (double) activeCount / (double) Math.max(1, activeCount - nodeIds.size());
-            awaitCondition("the restarted nodes are warm", () -> listColdNodes(processes, loadFactor));
+            awaitCondition("the restarted nodes can take more load", () -> listColdNodes(nodeIds, loadFactor));
             awaitCondition(
                     "nodeIds=" + nodeIds + " can stop",
                     () -> GroupStopCheck.listObstacles(client, nodeIds, /* keepsDisks= */ true));
@@ -163,14 +163,12 @@ final class RollingRestart {
                 : List.of();
     }
 
-    /** Lists the restarted nodes that could not yet serve {@code loadFactor} times their load at the start. */
-    private List<String> listColdNodes(Map<Integer, ProcessInfo> initialProcesses, double loadFactor)
-            throws InterruptedException {
-        double utilization = loadFactor
-                * initialProcesses.values().stream()
-                        .mapToDouble(ProcessInfo::cpuUtilization)
-                        .average()
-                        .orElse(0);
+    /** Lists the restarted nodes that could not yet serve {@code loadFactor} times the load of {@code warmNodeIds}. */
+    private List<String> listColdNodes(List<Integer> warmNodeIds, double loadFactor) throws InterruptedException {
+        double utilization = 0;
+        for (int nodeId : warmNodeIds) {
+            utilization += loadFactor * fetchProcess(nodeId, false).cpuUtilization() / warmNodeIds.size();
+        }
         List<String> obstacles = new ArrayList<>();
         for (int nodeId : restartedNodeIds) {
             double coldness = fetchProcess(nodeId, false).coldness();

@@ -3,6 +3,7 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.control.peer.NodeCondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,6 +33,16 @@ class HandoverTest {
                     .as("latency of key=%s", key)
                     .isLessThan(Duration.ofMillis(300));
         }
+    }
+
+    /** Beside a partner that is slow after its own restart, a second slow member would limit their partitions. */
+    @Test
+    void stoppingNodeIsBusyButNotSlow() {
+        beginHandover(List.of(2));
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(cluster.machines.getNode(0).getMembership().getPeerHealth().getCondition(2))
+                .isEqualTo(NodeCondition.BUSY);
     }
 
     @Test

@@ -11,9 +11,9 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 
 /**
- * Decides when this node hands over a group that it leads: at once if it is slow or no longer in the copyset. Otherwise
- * it moves one group per interval: to a member with spare CPU while it has excess load, and back to the preferred
- * leader once that is healthy. Owned by the event loop.
+ * Decides when this node hands over a group that it leads: at once if it is slow, stopping or no longer in the copyset.
+ * Otherwise it moves one group per interval: to a member with spare CPU while it has excess load, and back to the
+ * preferred leader once that is healthy. Owned by the event loop.
  */
 public final class LeadershipBalancer {
     /** Long enough for the load to show the effect of the previous transfer. */
@@ -53,7 +53,7 @@ public final class LeadershipBalancer {
     public void balanceGroup(int groupId, Leadership leadership) {
         int preferredId = context.leaderPlacement.getPreferredLeaderId(groupId);
         List<Integer> copyset = context.getCopysetNodeIds(groupId);
-        boolean isLeaving = !copyset.contains(context.nodeId);
+        boolean isLeaving = !copyset.contains(context.nodeId) || health.isStopping();
         if (usesHealth && context.environment.getLoadMonitor().isStarved() && abdicate(leadership, copyset)) {
             return;
         }
