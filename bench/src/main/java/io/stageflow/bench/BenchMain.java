@@ -129,7 +129,7 @@ public final class BenchMain implements Callable<Integer> {
     }
 
     private void checkScenario(Scenario scenario) throws IOException {
-        if (clusterFile != null && scenario.injectsFaults()) {
+        if (clusterFile != null && scenario.injectsFaults() && scenario != Scenario.ZONE_OUTAGE) {
             throw new IOException(
                     "scenario=" + scenario + " injects faults, so it starts its own cluster: omit --cluster");
         }

@@ -107,6 +107,10 @@ public final class BenchRun implements AutoCloseable {
         this.random = new SplittableRandom((options.seed << 16) + options.generatorIndex);
     }
 
+    boolean hasLocalCluster() {
+        return localCluster != null;
+    }
+
     LocalCluster getLocalCluster() {
         return Objects.requireNonNull(localCluster);
     }

@@ -1,6 +1,8 @@
 package io.stageflow.bench.scenario;
 
-import io.stageflow.bench.cluster.LocalCluster;
+import static io.stageflow.bench.scenario.ZoneFaults.CRASHED_NODE_ID;
+import static io.stageflow.bench.scenario.ZoneFaults.SLOW_NODE_IDS;
+
 import io.stageflow.bench.load.LoadGenerator;
 import io.stageflow.bench.load.LoadStatistics;
 import io.stageflow.bench.load.LoadStatistics.Counter;
@@ -12,39 +14,49 @@ import java.util.stream.Stream;
 
 /** At half of peak, the last zone goes down. Then node 0 is slow, node 1 crashes, and the zone returns. */
 final class ZoneOutageScenario {
-    private static final List<Integer> SLOW_NODE_IDS = List.of(0);
-    private static final int CRASHED_NODE_ID = 1;
+    private static final int EXTERNAL_ZONE_COUNT = 3;
     private static final double MIN_ACCEPTED_SHARE = 0.99;
 
-    private static final Duration FAULT_FREE_DURATION = Duration.ofSeconds(10);
-    private static final Duration CRASH_DURATION = Duration.ofSeconds(15);
+    static final Duration FAULT_FREE_DURATION = Duration.ofSeconds(10);
     // The times after which every mailbox must be available again. No verdict but the history check covers them.
-    private static final Duration POWER_LOSS_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(30);
+    static final Duration POWER_LOSS_TIMEOUT = Duration.ofSeconds(5);
+    static final Duration RESTART_TIMEOUT = Duration.ofSeconds(30);
 
     private final BenchRun run;
     private final LoadGenerator generator;
     private final Duration duration;
-    private final LocalCluster cluster;
+    private final ZoneFaults faults;
     private final List<Integer> zoneNodeIds;
 
-    private ZoneOutageScenario(BenchRun run, LoadGenerator generator, Duration duration) {
+    private ZoneOutageScenario(
+            BenchRun run, LoadGenerator generator, Duration duration, ZoneFaults faults, List<Integer> zoneNodeIds) {
         this.run = run;
         this.generator = generator;
         this.duration = duration;
-        cluster = run.getLocalCluster();
-        zoneNodeIds = cluster.listNodeIdsOfLastZone();
+        this.faults = faults;
+        this.zoneNodeIds = zoneNodeIds;
     }
 
     static void runScenario(BenchRun run, Duration duration) throws IOException, InterruptedException {
-        List<Integer> zoneNodeIds = run.getLocalCluster().listNodeIdsOfLastZone();
+        List<Integer> zoneNodeIds = run.hasLocalCluster()
+                ? run.getLocalCluster().listNodeIdsOfLastZone()
+                : run.listNodeIds().stream()
+                        .filter(id -> id % EXTERNAL_ZONE_COUNT == EXTERNAL_ZONE_COUNT - 1)
+                        .toList();
         if (run.traffic.entryNodes().stream().allMatch(node -> zoneNodeIds.contains(node.id()))) {
             throw new IOException("Each generator needs an entry node outside zoneNodeIds=" + zoneNodeIds);
         }
+        ZoneFaults faults = run.hasLocalCluster()
+                ? new ZoneFaults.Local(run, zoneNodeIds, duration)
+                : new ScheduledZoneFaults(run, zoneNodeIds, duration);
         double peak = PeakScenario.measureFirstPeak(run).messagesPerSecond();
+        if (faults instanceof ScheduledZoneFaults schedule) {
+            schedule.awaitStart();
+        }
         try (LoadGenerator generator = run.startLoad(run.traffic, peak / 2)) {
+            generator.setFaultyNodes(run.hasLocalCluster() ? List.of() : zoneNodeIds);
             run.observePhase("before", FAULT_FREE_DURATION, generator);
-            new ZoneOutageScenario(run, generator, duration).applyFaults();
+            new ZoneOutageScenario(run, generator, duration, faults, zoneNodeIds).applyFaults();
             IndexRecovery.observeRecovery(run, generator);
         }
     }
@@ -52,15 +64,13 @@ final class ZoneOutageScenario {
     private void applyFaults() throws IOException, InterruptedException {
         setFaultyNodes(List.of());
         generator.setUnreachableNodes(zoneNodeIds);
-        // As after a power loss, the peers of a stopped process get no reset.
-        cluster.suspendNodes(zoneNodeIds);
+        faults.cutPower();
         reportAcceptedShare(run.observePhase("power_loss", POWER_LOSS_TIMEOUT, generator), 0);
         double outageShare = reportAcceptedShare(observeJudgedPhase("zone_down"), MIN_ACCEPTED_SHARE);
 
         setFaultyNodes(SLOW_NODE_IDS);
         double survivorShare = 1 - 1.0 / (run.listNodeIds().size() - zoneNodeIds.size());
-        Phase slow = run.observePhase(
-                "slow_survivor", () -> SlowNodeScenarios.slowDownNodes(run, SLOW_NODE_IDS, duration), generator);
+        Phase slow = run.observePhase("slow_survivor", faults::slowDownSurvivor, generator);
         reportAcceptedShare(run.reportPhase(slow, PhaseReport.GoodputRule.forOverload(survivorShare)), 0);
 
         setFaultyNodes(List.of(SLOW_NODE_IDS.getFirst(), CRASHED_NODE_ID));
@@ -82,18 +92,13 @@ final class ZoneOutageScenario {
     }
 
     private void crashSurvivor() throws IOException, InterruptedException {
-        cluster.killNodes(List.of(CRASHED_NODE_ID));
-        SlowNodeScenarios.slowDownNodes(run, SLOW_NODE_IDS, CRASH_DURATION);
-        cluster.restartNode(CRASHED_NODE_ID);
+        faults.crashSurvivor();
         Thread.sleep(RESTART_TIMEOUT);
     }
 
     /** The clients return when the zone's nodes are ready, as behind a load balancer. */
     private void restartZone() throws IOException, InterruptedException {
-        cluster.killNodes(zoneNodeIds);
-        for (int nodeId : zoneNodeIds) {
-            cluster.restartNode(nodeId);
-        }
+        faults.restartZone();
         run.monitor.waitUntilReady();
         run.group.awaitMembers();
         generator.setFaultyNodes(List.of());
