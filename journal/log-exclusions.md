@@ -72,4 +72,4 @@ the map has format 7. The next release can delete that class.
 ## More seeds
 
 Of the seeds 300000 to 302499, only 302055 fails, with `I5_EVERY_COPY_RECLAIMED` (RC1). Twenty requests stay stored. The four that the failure lists were written by node 2, which was replaced as a writer three times,
-and were neither acknowledged nor applied. Drains and joins have moved their copies. All liveness checks before that one hold. The cause was not examined. A seed takes about 2 s, so 100,000 need over 50 CPU hours.
+and were neither acknowledged nor applied. Drains and joins have moved their copies. All liveness checks before that one hold. The cause, found later: one compaction round of node 2 took so long during the faults that its pause of four times that duration stopped erasure for minutes (`log_erasure_age_seconds` showed it). The pause now ends after a sixth of the erasure period, and the same trace is clean at 72 s. A seed takes about 2 s, so 100,000 need over 50 CPU hours.

@@ -149,9 +149,17 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
 
     /** Must precede {@link #start}, so that the archive gets every release. */
     public void enableArchive(ArchiveSettings settings) {
-        Archive created = new Archive(environment, membership, log, keyedClient, settings);
+        Archive created =
+                new Archive(environment, membership, log, keyedClient, administration.getMapGroup(), settings);
         created.start();
         archive = created;
+    }
+
+    /** A node without the store must still forward releases, and must not call an archived body lost. */
+    private void ensureArchive(ClusterMap map) {
+        if (map.hasArchive() && archive == null) {
+            enableArchive(ArchiveSettings.WITHOUT_STORE);
+        }
     }
 
     /** Thread-safe. */
@@ -161,6 +169,8 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
 
     public void start() {
         administration.requireKnownFormats();
+        membership.addMapListener(this::ensureArchive);
+        ensureArchive(membership.getMap());
         groups.start();
         log.start();
         membership.startHeartbeats();

@@ -36,6 +36,7 @@ public final class SimulatedBlobStore implements BlobStore {
     private final NavigableMap<String, Blob> blobs = new TreeMap<>();
     private double faultProbability;
     private Predicate<String> isUnavailable = _ -> false;
+    private Predicate<String> isUnlisted = _ -> false;
     private Consumer<String> requestListener = _ -> {};
 
     public SimulatedBlobStore(Simulation simulation, long seed) {
@@ -51,6 +52,11 @@ public final class SimulatedBlobStore implements BlobStore {
     /** Fails every request for a name that {@code isUnavailable} accepts. */
     public void setUnavailableNames(Predicate<String> isUnavailable) {
         this.isUnavailable = isUnavailable;
+    }
+
+    /** Leaves the names that {@code isUnlisted} accepts out of all listings. */
+    public void setUnlistedNames(Predicate<String> isUnlisted) {
+        this.isUnlisted = isUnlisted;
     }
 
     /** {@code requestListener} gets the name in each request before that takes effect, in the caller's task. */
@@ -130,7 +136,8 @@ public final class SimulatedBlobStore implements BlobStore {
     public List<String> listBlobs(String directory) throws IOException {
         startRequest(directory);
         return blobs.subMap(directory, directory + Character.MAX_VALUE).entrySet().stream()
-                .filter(entry -> entry.getValue().listedNanos() <= simulation.getNanoTime())
+                .filter(entry ->
+                        entry.getValue().listedNanos() <= simulation.getNanoTime() && !isUnlisted.test(entry.getKey()))
                 .map(entry -> entry.getKey().substring(directory.length()))
                 .toList();
     }

@@ -1,10 +1,13 @@
 package io.stageflow.cluster.archive;
 
 import io.stageflow.cluster.archive.format.BlockId;
+import io.stageflow.cluster.archive.format.BlockIndex;
+import io.stageflow.cluster.archive.proto.BlockRow;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.ReadResult;
 import io.stageflow.cluster.log.RecordArchive;
+import io.stageflow.cluster.log.proto.RecordHeader;
 import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.repair.CopyLister;
 import io.stageflow.cluster.log.replicated.ReplicatedLog;
@@ -12,8 +15,12 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.partition.PartitionClient;
+import io.stageflow.cluster.topology.MapGroup;
 import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.util.SequenceSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -43,9 +50,19 @@ public final class Archive implements RecordArchive {
     public record Verification(
             int packCount, int recordCount, int archiveOnlyCount, int releasedCount, List<String> problems) {}
 
+    /** What a verification changes. */
+    public enum Repair {
+        NONE,
+        /** Uploads again what is missing or damaged, from the nodes' copies. */
+        FROM_COPIES,
+        /** Also gives up the records that no node has. */
+        ACCEPT_LOSS
+    }
+
     private final ArchiveContext context;
     private final Membership membership;
     private final ReplicatedLog log;
+    private final StoreOwnership ownership;
     private final Archiver archiver;
     private final ArchiveReader reader;
 
@@ -57,27 +74,26 @@ public final class Archive implements RecordArchive {
             Membership membership,
             ReplicatedLog log,
             PartitionClient partitions,
+            MapGroup mapGroup,
             ArchiveSettings settings) {
         this.membership = membership;
         this.log = log;
         context = new ArchiveContext(
                 environment,
+                settings,
                 new Catalog(environment, partitions),
                 new ArchiveObjects(settings.store(), membership.getMap().creationId(), environment.getMetrics()),
                 environment.createLowPriorityExecutor("archive"));
-        archiver = new Archiver(context, membership, log, settings.minAge());
-        reader = new ArchiveReader(context);
+        ownership = new StoreOwnership(context, membership, mapGroup, Archiver.computeRoundInterval(context));
+        archiver = new Archiver(context, membership, log, ownership);
+        reader = new ArchiveReader(context, ownership);
     }
 
     static void requireFormat(ClusterMap map) {
-        if (!hasFormat(map)) {
+        if (map.formatVersion() < FormatVersions.ARCHIVE) {
             throw new UnavailableException("the archive needs format version %d, but the cluster has %d"
                     .formatted(FormatVersions.ARCHIVE, map.formatVersion()));
         }
-    }
-
-    private static boolean hasFormat(ClusterMap map) {
-        return map.formatVersion() >= FormatVersions.ARCHIVE;
     }
 
     public void start() {
@@ -90,28 +106,75 @@ public final class Archive implements RecordArchive {
     }
 
     @Override
-    public CompletableFuture<ReadResult> readRecord(MessageId messageId) {
-        return hasFormat(membership.getMap())
-                ? reader.readRecord(messageId)
-                : CompletableFuture.completedFuture(ReadResult.Absence.MISSING);
+    public boolean hasStore() {
+        return context.settings().hasStore();
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> readRecord(MessageId messageId, boolean isEvicted) {
+        return reader.readRecord(messageId, isEvicted);
+    }
+
+    @Override
+    public CompletableFuture<Block> readBlock(MessageId messageId, boolean hasEvicted) {
+        BlockId block = BlockId.fromMessageId(messageId);
+        return context.catalog()
+                .readBlockRowWithReleases(block)
+                .thenCompose(row -> context.runBlocking(() -> {
+                    if (row.value().getIndexName().isEmpty() && !hasEvicted) {
+                        return summarizeBlock(block, row.value(), new BlockIndex(block));
+                    }
+                    BlockObjects objects =
+                            new BlockObjects(context.objects(), block, row.value(), /* isOnNodes= */ _ -> false);
+                    if (objects.getIndexDamage().isPresent()) {
+                        throw objects.getIndexDamage().get();
+                    }
+                    objects.addReleases(row.stored().getReleasesList());
+                    return summarizeBlock(block, row.value(), objects.getIndex());
+                }));
+    }
+
+    private static Block summarizeBlock(BlockId block, BlockRow row, BlockIndex index) {
+        Map<Long, Summary> records = new TreeMap<>();
+        index.listEntries().stream()
+                .map(BlockIndex.Entry::summary)
+                .forEach(summary -> records.put(
+                        summary.getSequence(),
+                        new Summary(
+                                summary.getHasInput(),
+                                RecordHeader.newBuilder()
+                                        .addAllKeys(summary.getKeysList())
+                                        .addAllChunkReferences(summary.getChunkReferencesList())
+                                        .build(),
+                                summary.getReleases())));
+        return new Block(
+                block.getStartSequence(),
+                block.getEndSequence(),
+                records,
+                index.listErasedSequences(),
+                SequenceSet.fromDeltas(row.getAbandonedDeltasList()));
     }
 
     @Override
     public CompletableFuture<Void> addRelease(MessageId messageId, RecordReleases releases) {
-        return hasFormat(membership.getMap())
-                ? context.catalog().addRelease(messageId, releases)
-                : CompletableFuture.completedFuture(null);
+        return context.catalog().addRelease(messageId, releases);
     }
 
-    /**
-     * Checks that the store is the cluster's, and returns the ids of all present and former nodes. With
-     * {@code isRepair}, this store becomes the cluster's, unless it belongs to another copy of the cluster.
-     */
-    public CompletableFuture<List<Integer>> startVerification(boolean isRepair) {
+    /** See {@link StoreOwnership#takeOverStore}. A store may always be empty while the nodes have every record. */
+    public CompletableFuture<Boolean> takeOverStore(boolean allowsEmptyStore) {
         requireFormat(membership.getMap());
-        return new StoreIdentity(context)
-                .verifyStore(isRepair)
-                .thenApply(_ -> Archiver.listWriterNodeIds(membership.getMap()));
+        return log.listStreams()
+                .thenCompose(lister -> ownership.takeOverStore(allowsEmptyStore || !lister.hasEvictedRecords()))
+                .thenApply(_ -> true);
+    }
+
+    /** Checks that the store is the cluster's, and returns the ids of all present and former nodes. */
+    public CompletableFuture<List<Integer>> startVerification() {
+        requireFormat(membership.getMap());
+        if (!membership.getMap().hasArchive()) {
+            throw new UnavailableException("the cluster has not begun to archive; see `archive status`");
+        }
+        return ownership.verifyStore().thenApply(_ -> Archiver.listWriterNodeIds(membership.getMap()));
     }
 
     /** Returns the blocks of one writer that the catalog or the store has. */
@@ -122,29 +185,31 @@ public final class Archive implements RecordArchive {
                 .thenCompose(row -> WriterArchiver.listBlocks(context, writerNodeId, row.value()));
     }
 
-    /** With {@code isRepair}, uploads again what is missing or damaged, and returns what is found afterwards. */
-    public CompletableFuture<Verification> verifyBlock(BlockId block, boolean isRepair) {
+    /** Returns what is found after the repair. */
+    public CompletableFuture<Verification> verifyBlock(BlockId block, Repair repair) {
         requireFormat(membership.getMap());
         CompletableFuture<Verification> verification = lastVerification
                 .handle((_, _) -> block.streamId().nodeId())
                 .thenCompose(context.catalog()::readWriterRow)
                 .thenApply(row -> WriterArchiver.getArchivedEndSequence(row.value(), block))
                 .thenCompose(endSequence ->
-                        log.listStreams().thenCompose(lister -> verifyBlock(lister, block, endSequence, isRepair)));
+                        log.listStreams().thenCompose(lister -> verifyBlock(lister, block, endSequence, repair)));
         lastVerification = verification;
         return verification;
     }
 
     private CompletableFuture<Verification> verifyBlock(
-            CopyLister lister, BlockId block, long endSequence, boolean isRepair) {
+            CopyLister lister, BlockId block, long endSequence, Repair repair) {
         BlockVerifier verifier = new BlockVerifier(context, lister, block, endSequence);
         return verifier.verifyBlock().thenCompose(found -> {
-            if (!isRepair || found.problems().isEmpty()) {
+            if (repair == Repair.NONE || found.problems().isEmpty()) {
                 return CompletableFuture.completedFuture(found);
             }
-            return new BlockUpdate(context, lister, block, endSequence, verifier.getDamagedPacks())
+            ownership.requireOwnership();
+            return new BlockUpdate(
+                            context, lister, block, endSequence, verifier.planRepair(repair == Repair.ACCEPT_LOSS))
                     .runUpdate()
-                    .thenCompose(outcome -> verifyBlock(lister, block, endSequence, /* isRepair= */ false)
+                    .thenCompose(outcome -> verifyBlock(lister, block, endSequence, Repair.NONE)
                             .thenApply(left -> new Verification(
                                     left.packCount(),
                                     left.recordCount(),

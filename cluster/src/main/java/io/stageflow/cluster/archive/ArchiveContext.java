@@ -18,7 +18,12 @@ import java.util.concurrent.TimeUnit;
  *
  * @param executor one thread of low priority, for the store's requests and for encryption
  */
-record ArchiveContext(NodeEnvironment environment, Catalog catalog, ArchiveObjects objects, TaskExecutor executor) {
+record ArchiveContext(
+        NodeEnvironment environment,
+        ArchiveSettings settings,
+        Catalog catalog,
+        ArchiveObjects objects,
+        TaskExecutor executor) {
     private static final int MAX_PACK_SIZE_BYTES = 64 << 20;
     private static final int MAX_STEP_SIZE_BYTES = 1 << 20;
     private static final int MAX_STEP_RECORD_COUNT = 256;

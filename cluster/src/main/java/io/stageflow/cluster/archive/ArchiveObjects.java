@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** The objects of one cluster in a {@link BlobStore}. Every method blocks. Thread-safe. */
 final class ArchiveObjects {
-    static final String MARKER_PREFIX = "store-";
+    static final String MARKER_DIRECTORY = "owner/";
 
     private final BlobStore store;
     private final String root;
@@ -37,22 +37,20 @@ final class ArchiveObjects {
     }
 
     void putMarker(String name) throws IOException {
-        countRequest().putBlob(root + name, ByteBuffer.wrap(name.getBytes(StandardCharsets.US_ASCII)));
+        countRequest()
+                .putBlob(root + MARKER_DIRECTORY + name, ByteBuffer.wrap(name.getBytes(StandardCharsets.US_ASCII)));
     }
 
     boolean hasMarker(String name) throws IOException {
-        return countRequest().getBlob(root + name).isPresent();
+        return countRequest().getBlob(root + MARKER_DIRECTORY + name).isPresent();
     }
 
-    /** Lists all objects of the cluster. */
     List<String> listMarkers() throws IOException {
-        return countRequest().listBlobs(root).stream()
-                .filter(name -> name.startsWith(MARKER_PREFIX))
-                .toList();
+        return countRequest().listBlobs(root + MARKER_DIRECTORY);
     }
 
     void deleteMarker(String name) throws IOException {
-        countRequest().deleteBlob(root + name);
+        countRequest().deleteBlob(root + MARKER_DIRECTORY + name);
     }
 
     /** Uploads {@code object}, and returns the step that reads it back. That step does not retain {@code object}. */

@@ -5,6 +5,7 @@ import io.stageflow.cluster.archive.format.DamagedObjectException;
 import io.stageflow.cluster.archive.format.ObjectName;
 import io.stageflow.cluster.archive.format.RecordCipher;
 import io.stageflow.cluster.archive.format.Slot;
+import io.stageflow.cluster.archive.proto.BlockRow;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.MessageId;
@@ -13,11 +14,14 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
+import io.stageflow.core.util.SequenceSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +34,7 @@ final class ArchiveReader {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveReader.class);
     private static final int PAGE_SLOT_COUNT = 256;
     private static final int MAX_CACHED_PAGE_COUNT = 1024;
-    private static final int THREAD_COUNT = 16;
+    private static final int THREAD_COUNT = 64;
 
     /** Further reads fail at once, so that a slow store does not hold the memory of all clients. */
     private static final int MAX_OUTSTANDING_READ_COUNT = 1024;
@@ -39,6 +43,9 @@ final class ArchiveReader {
 
     /** A cached page keeps the keys of records that were erased since. */
     private static final Duration MAX_PAGE_AGE = Duration.ofMinutes(1);
+
+    /** A request that fails after this time has timed out. */
+    private static final Duration MIN_SILENCE = Duration.ofSeconds(5);
 
     /** Where an attempt gets its page of the index. Each attempt but the last may find a replaced index. */
     private enum PageSource {
@@ -53,10 +60,13 @@ final class ArchiveReader {
     /**
      * @param slots the encoded slots that the index has in this page
      * @param indexName null if the block has no index
-     * @param isCommitted whether the catalog has named the index. A listed one may be older, and lack records
+     * @param row null unless the catalog has named the index. A listed one may be older, and lack records
      */
     @SuppressWarnings("ArrayRecordComponent") // Pages are never compared.
-    private record Page(byte[] slots, ObjectName.@Nullable Index indexName, boolean isCommitted) {}
+    private record Page(
+            byte[] slots,
+            ObjectName.@Nullable Index indexName,
+            @Nullable BlockRow row) {}
 
     private record CachedPage(CompletableFuture<Page> page, long loadNanos) {}
 
@@ -64,13 +74,17 @@ final class ArchiveReader {
     private final Catalog catalog;
     private final ArchiveObjects objects;
     private final TaskExecutor executor;
+    private final StoreOwnership ownership;
+    private final AtomicBoolean isProbing = new AtomicBoolean();
+    private volatile boolean isStoreSilent;
     private final LinkedHashMap<PageId, CachedPage> pages = new LinkedHashMap<>();
     private final long maxPageCount;
     private int outstandingCount;
     private long readCount;
     private long damagedCount;
 
-    ArchiveReader(ArchiveContext context) {
+    ArchiveReader(ArchiveContext context, StoreOwnership ownership) {
+        this.ownership = ownership;
         environment = context.environment();
         catalog = context.catalog();
         objects = context.objects();
@@ -86,16 +100,26 @@ final class ArchiveReader {
     }
 
     /** See {@link RecordArchive#readRecord}. */
-    CompletableFuture<ReadResult> readRecord(MessageId messageId) {
+    CompletableFuture<ReadResult> readRecord(MessageId messageId, boolean isEvicted) {
         if (outstandingCount == MAX_OUTSTANDING_READ_COUNT) {
             return CompletableFuture.failedFuture(
                     new UnavailableException("the archive has outstandingCount=" + outstandingCount + " reads"));
         }
         outstandingCount++;
-        return readRecord(messageId, PageSource.CACHE).whenComplete((_, _) -> outstandingCount--);
+        return readRecord(messageId, isEvicted, PageSource.CACHE)
+                // Another store than the cluster's lacks objects that are intact.
+                .thenCompose(result -> result == ReadResult.Absence.UNREADABLE
+                        ? ownership.verifyStore().thenApply(_ -> result)
+                        : CompletableFuture.completedFuture(result))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Futures.unwrapFailure(failure) instanceof IOException cause
+                                ? new UnavailableException("the archive cannot return messageId=" + messageId + ": "
+                                        + Archiver.describeFailure(cause))
+                                : failure))
+                .whenComplete((_, _) -> outstandingCount--);
     }
 
-    private CompletableFuture<ReadResult> readRecord(MessageId messageId, PageSource source) {
+    private CompletableFuture<ReadResult> readRecord(MessageId messageId, boolean isEvicted, PageSource source) {
         BlockId block = BlockId.fromMessageId(messageId);
         int slotIndex = (int) (messageId.sequence() - block.getStartSequence());
         PageId pageId = new PageId(block, slotIndex - slotIndex % PAGE_SLOT_COUNT);
@@ -104,15 +128,24 @@ final class ArchiveReader {
         return used.page()
                 .thenCompose(page -> readSlot(messageId, page, slotIndex))
                 .thenCompose(result -> {
-                    if (result != ReadResult.Absence.MISSING) {
+                    // After a restore, the cluster may have stored again what a listed index had erased.
+                    boolean mayBeOutdated = result == ReadResult.Absence.RECLAIMED
+                            && shared != null
+                            && shared.page().resultNow().row() == null;
+                    if (result != ReadResult.Absence.MISSING && !mayBeOutdated) {
                         return CompletableFuture.completedFuture(result);
                     }
                     pages.remove(pageId, used);
                     if (shared != null) {
-                        return readRecord(messageId, PageSource.CATALOG);
+                        return readRecord(messageId, isEvicted, PageSource.CATALOG);
                     }
-                    if (used.page().resultNow().isCommitted()) {
-                        return CompletableFuture.completedFuture(result);
+                    BlockRow row = used.page().resultNow().row();
+                    if (row != null) {
+                        return isEvicted
+                                        && !SequenceSet.fromDeltas(row.getAbandonedDeltasList())
+                                                .contains(messageId.sequence())
+                                ? readRecord(messageId, isEvicted, PageSource.LISTING)
+                                : CompletableFuture.completedFuture(result);
                     }
                     return source == PageSource.LISTING
                             ? CompletableFuture.completedFuture(ReadResult.Absence.UNREADABLE)
@@ -124,7 +157,9 @@ final class ArchiveReader {
                     Throwable cause = Futures.unwrapFailure(failure);
                     return cause instanceof DamagedObjectException && source != PageSource.LISTING
                             ? readRecord(
-                                    messageId, source == PageSource.CACHE ? PageSource.CATALOG : PageSource.LISTING)
+                                    messageId,
+                                    isEvicted,
+                                    source == PageSource.CACHE ? PageSource.CATALOG : PageSource.LISTING)
                             : convertFailure(messageId, cause);
                 });
     }
@@ -136,11 +171,31 @@ final class ArchiveReader {
             }
             return CompletableFuture.completedFuture(ReadResult.Absence.UNREADABLE);
         }
-        return CompletableFuture.failedFuture(
-                cause instanceof IOException
-                        ? new UnavailableException("the archive cannot return messageId=" + messageId + ": "
-                                + Archiver.describeFailure(cause))
-                        : cause);
+        return CompletableFuture.failedFuture(cause);
+    }
+
+    /** After a timeout, one request at a time probes the store, and the others fail at once. */
+    private <T> CompletableFuture<T> submitRequest(Callable<T> request) {
+        return executor.submit(Priority.INTERACTIVE, () -> {
+            boolean isProbe = isStoreSilent;
+            if (isProbe && !isProbing.compareAndSet(false, true)) {
+                throw new ArchiveException(
+                        ArchiveException.Reason.STORE_UNAVAILABLE, "the store does not answer", null);
+            }
+            long startNanos = environment.getEventLoop().getNanoTime();
+            try {
+                T result = request.call();
+                isStoreSilent = false;
+                return result;
+            } catch (IOException failure) {
+                isStoreSilent = environment.getEventLoop().getNanoTime() - startNanos >= MIN_SILENCE.toNanos();
+                throw failure;
+            } finally {
+                if (isProbe) {
+                    isProbing.set(false);
+                }
+            }
+        });
     }
 
     private CompletableFuture<ReadResult> readSlot(MessageId messageId, Page page, int slotIndex) {
@@ -156,16 +211,14 @@ final class ArchiveReader {
             case Slot.Empty.NOT_ARCHIVED -> CompletableFuture.completedFuture(ReadResult.Absence.MISSING);
             case Slot.Empty.ERASED -> CompletableFuture.completedFuture(ReadResult.Absence.RECLAIMED);
             case Slot.Stored slot ->
-                executor.submit(
-                                Priority.INTERACTIVE,
-                                () -> new RecordCipher()
-                                        .decryptRecord(
-                                                messageId,
-                                                slot,
-                                                objects.readRange(block, slot.pack(), slot.offset(), slot.sizeBytes()),
-                                                0)
-                                        .orElseThrow(() ->
-                                                new DamagedObjectException(block, slot.pack(), /* isMissing= */ false)))
+                submitRequest(() -> new RecordCipher()
+                                .decryptRecord(
+                                        messageId,
+                                        slot,
+                                        objects.readRange(block, slot.pack(), slot.offset(), slot.sizeBytes()),
+                                        0)
+                                .orElseThrow(
+                                        () -> new DamagedObjectException(block, slot.pack(), /* isMissing= */ false)))
                         .thenApply(record -> {
                             readCount++;
                             return new ReadResult.Intact(record);
@@ -176,7 +229,12 @@ final class ArchiveReader {
     /** The result may still be loading, so that concurrent reads of one page share its request. */
     private @Nullable CachedPage findCachedPage(PageId pageId) {
         CachedPage cached = pages.get(pageId);
-        return cached != null && environment.getEventLoop().getNanoTime() - cached.loadNanos() <= MAX_PAGE_AGE.toNanos()
+        return cached != null
+                        && environment.getEventLoop().getNanoTime() - cached.loadNanos()
+                                <= Math.min(
+                                        MAX_PAGE_AGE.toNanos(),
+                                        environment.getErasurePeriod().toNanos()
+                                                / WriterArchiver.PASSES_PER_ERASURE_PERIOD)
                 ? cached
                 : null;
     }
@@ -194,7 +252,7 @@ final class ArchiveReader {
 
     private CompletableFuture<Page> loadCommittedPage(PageId pageId) {
         return catalog.readBlockRow(pageId.block(), CATALOG_TIMEOUT)
-                .thenCompose(row -> loadPage(pageId, Catalog.findIndexName(row), /* isCommitted= */ true))
+                .thenCompose(row -> loadPage(pageId, Catalog.findIndexName(row), row))
                 // One partition's outage would otherwise affect the old records of every key.
                 .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof UnavailableException
                         ? loadListedPage(pageId)
@@ -202,33 +260,29 @@ final class ArchiveReader {
     }
 
     private CompletableFuture<Page> loadListedPage(PageId pageId) {
-        return listNewestIndex(pageId.block()).thenCompose(name -> loadPage(pageId, name, /* isCommitted= */ false));
+        return listNewestIndex(pageId.block()).thenCompose(name -> loadPage(pageId, name, /* row= */ null));
     }
 
-    private CompletableFuture<Page> loadPage(PageId pageId, Optional<ObjectName.Index> name, boolean isCommitted) {
+    private CompletableFuture<Page> loadPage(PageId pageId, Optional<ObjectName.Index> name, @Nullable BlockRow row) {
         int slotCount =
                 Math.min(PAGE_SLOT_COUNT, name.map(ObjectName.Index::slotCount).orElse(0) - pageId.firstSlotIndex());
         if (slotCount <= 0) {
-            return CompletableFuture.completedFuture(new Page(new byte[0], name.orElse(null), isCommitted));
+            return CompletableFuture.completedFuture(new Page(new byte[0], name.orElse(null), row));
         }
-        return executor.submit(
-                Priority.INTERACTIVE,
-                () -> new Page(
-                        objects.readRange(
-                                pageId.block(),
-                                name.orElseThrow(),
-                                Slot.getOffset(pageId.firstSlotIndex()),
-                                slotCount * Slot.SIZE_BYTES),
+        return submitRequest(() -> new Page(
+                objects.readRange(
+                        pageId.block(),
                         name.orElseThrow(),
-                        isCommitted));
+                        Slot.getOffset(pageId.firstSlotIndex()),
+                        slotCount * Slot.SIZE_BYTES),
+                name.orElseThrow(),
+                row));
     }
 
     private CompletableFuture<Optional<ObjectName.Index>> listNewestIndex(BlockId block) {
-        return executor.submit(
-                Priority.INTERACTIVE,
-                () -> objects.listObjects(block).stream()
-                        .filter(ObjectName.Index.class::isInstance)
-                        .map(ObjectName.Index.class::cast)
-                        .findFirst());
+        return submitRequest(() -> objects.listObjects(block).stream()
+                .filter(ObjectName.Index.class::isInstance)
+                .map(ObjectName.Index.class::cast)
+                .findFirst());
     }
 }

@@ -33,25 +33,25 @@ import org.slf4j.LoggerFactory;
  */
 final class Archiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(Archiver.class);
-    private static final Duration MIN_ROUND_INTERVAL = Duration.ofSeconds(2);
+    static final Duration MIN_ROUND_INTERVAL = Duration.ofSeconds(2);
     private static final Duration MAX_ROUND_INTERVAL = Duration.ofMinutes(1);
 
     private final ArchiveContext context;
     private final NodeEnvironment environment;
     private final Membership membership;
     private final ReplicatedLog log;
-    private final Duration minAge;
+    private final StoreOwnership ownership;
     private final Map<Integer, WriterArchiver> writers = new TreeMap<>();
     private @Nullable IOException storeFailure;
     private String pauseReason = "";
     private long archivedCount;
 
-    Archiver(ArchiveContext context, Membership membership, ReplicatedLog log, Duration minAge) {
+    Archiver(ArchiveContext context, Membership membership, ReplicatedLog log, StoreOwnership ownership) {
         this.context = context;
         this.environment = context.environment();
         this.membership = membership;
         this.log = log;
-        this.minAge = minAge;
+        this.ownership = ownership;
         Metrics metrics = environment.getMetrics();
         metrics.registerCounter("archive_records", "Records that this node archived", () -> (double) archivedCount);
         metrics.registerGauge(
@@ -87,7 +87,10 @@ final class Archiver {
     }
 
     void start() {
-        scheduleRound(MIN_ROUND_INTERVAL);
+        ownership.scheduleCheck(MIN_ROUND_INTERVAL);
+        if (context.settings().hasStore()) {
+            scheduleRound(MIN_ROUND_INTERVAL);
+        }
     }
 
     Archive.Status getStatus() {
@@ -97,7 +100,7 @@ final class Archiver {
                 findMaxSeconds(WriterArchiver::getErasureAgeMillis),
                 pauseReason,
                 Stream.concat(
-                                Stream.ofNullable(storeFailure).map(Archiver::describeFailure),
+                                streamFailures().limit(1).map(Archiver::describeFailure),
                                 streamDamage().limit(10))
                         .toList());
     }
@@ -105,11 +108,15 @@ final class Archiver {
     private boolean hasFailure(ArchiveException.Reason reason) {
         return (reason == ArchiveException.Reason.DAMAGED_OBJECT
                         && streamDamage().findAny().isPresent())
-                || (storeFailure != null
-                        && reason
-                                == (storeFailure instanceof ArchiveException failure
+                || streamFailures()
+                        .anyMatch(cause -> reason
+                                == (cause instanceof ArchiveException failure
                                         ? failure.reason
                                         : ArchiveException.Reason.STORE_UNAVAILABLE));
+    }
+
+    private Stream<IOException> streamFailures() {
+        return Stream.concat(ownership.findFailure().stream(), Stream.ofNullable(storeFailure));
     }
 
     private Stream<String> streamDamage() {
@@ -121,10 +128,15 @@ final class Archiver {
     }
 
     private Duration getRoundInterval() {
+        return computeRoundInterval(context);
+    }
+
+    static Duration computeRoundInterval(ArchiveContext context) {
         return Duration.ofMillis(Math.clamp(
                 Math.min(
-                        minAge.toMillis() / WriterArchiver.MARKS_PER_MIN_AGE,
-                        environment.getErasurePeriod().toMillis() / (4 * WriterArchiver.PASSES_PER_ERASURE_PERIOD)),
+                        context.settings().minAge().toMillis() / WriterArchiver.MARKS_PER_MIN_AGE,
+                        context.environment().getErasurePeriod().toMillis()
+                                / (4 * WriterArchiver.PASSES_PER_ERASURE_PERIOD)),
                 MIN_ROUND_INTERVAL.toMillis(),
                 MAX_ROUND_INTERVAL.toMillis()));
     }
@@ -135,7 +147,7 @@ final class Archiver {
                 Futures.awaitDelay(environment, delay).thenCompose(_ -> runRound()),
                 hasBacklog -> {
                     if (storeFailure != null) {
-                        LOGGER.info("The archive's store works again");
+                        LOGGER.info("Archiving continues");
                     }
                     storeFailure = null;
                     pauseReason = "";
@@ -171,10 +183,10 @@ final class Archiver {
                     .toList();
             writers.keySet().retainAll(writerNodeIds);
             writerNodeIds.forEach(nodeId -> writers.computeIfAbsent(
-                    nodeId, _ -> new WriterArchiver(context, nodeId, minAge, count -> archivedCount += count)));
+                    nodeId, _ -> new WriterArchiver(context, ownership, nodeId, count -> archivedCount += count)));
             List<WriterArchiver> assigned = List.copyOf(writers.values());
             return Futures.runSequentially(environment, assigned, writer -> writer.updateMarks(lister))
-                    .thenCompose(_ -> new StoreIdentity(context).verifyStore(/* isRepair= */ false))
+                    .thenRun(ownership::requireOwnership)
                     .thenCompose(_ -> runSteps(lister, assigned));
         });
     }

@@ -1,11 +1,14 @@
 package io.stageflow.cluster.archive;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.cluster.archive.format.BlockId;
 import io.stageflow.cluster.archive.format.BlockIndex;
 import io.stageflow.cluster.archive.format.DamagedObjectException;
 import io.stageflow.cluster.archive.format.ObjectFrame;
 import io.stageflow.cluster.archive.format.ObjectName;
 import io.stageflow.cluster.archive.format.PackBuilder;
+import io.stageflow.cluster.archive.format.RecordCipher;
+import io.stageflow.cluster.archive.proto.BlockRelease;
 import io.stageflow.cluster.archive.proto.BlockRow;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -37,9 +41,9 @@ final class BlockObjects {
 
     /**
      * Reads the index of {@code row}, and merges the later ones into it. Those were uploaded by a node that did not
-     * commit them, or the catalog has lost their commits.
+     * commit them, or the catalog has lost their commits. See {@link BlockIndex#mergeIndex} for {@code isOnNodes}.
      */
-    BlockObjects(ArchiveObjects objects, BlockId block, BlockRow row) throws IOException {
+    BlockObjects(ArchiveObjects objects, BlockId block, BlockRow row, LongPredicate isOnNodes) throws IOException {
         this.objects = objects;
         this.block = block;
         this.row = row;
@@ -55,28 +59,41 @@ final class BlockObjects {
         }
         Set<ObjectName.Pack> rowPacks = index.groupEntriesByPack().keySet();
         boolean lacksRowIndex = indexDamage != null;
+        // Any node may delete the other packs without changing the row.
+        Predicate<ObjectName.Pack> isUsable =
+                pack -> lacksRowIndex || pack.generation() > row.getGeneration() || rowPacks.contains(pack);
+        List<BlockIndex> laterIndexes = new ArrayList<>();
         for (ObjectName name : listedNames) {
             if (name instanceof ObjectName.Index later && later.generation() > row.getGeneration()) {
-                // Any node may delete the other packs without changing the row.
-                mergeIndex(
-                        later,
-                        pack -> lacksRowIndex || pack.generation() > row.getGeneration() || rowPacks.contains(pack));
+                readLaterIndex(later).ifPresent(laterIndexes::add);
             }
+        }
+        // An index that was never committed may name a pack that a committed one has replaced.
+        laterIndexes.forEach(later -> index.mergeIndex(later, isUsable.and(listedNames::contains), isOnNodes));
+        laterIndexes.forEach(later -> index.mergeIndex(later, isUsable, isOnNodes));
+        if (laterIndexes.stream().anyMatch(later -> later.getRecordCount() >= row.getRecordCount())) {
+            indexDamage = null;
         }
     }
 
-    private void mergeIndex(ObjectName.Index name, Predicate<ObjectName.Pack> isUsable) throws IOException {
+    private Optional<BlockIndex> readLaterIndex(ObjectName.Index name) throws IOException {
         try {
-            index.mergeIndex(objects.readIndex(block, name), isUsable);
-            if (index.getRecordCount() >= row.getRecordCount()) {
-                indexDamage = null;
-            }
+            return Optional.of(objects.readIndex(block, name));
         } catch (DamagedObjectException damage) {
             // Its upload was interrupted, or has failed the read-back.
             if (!damage.isMissing) {
                 LoggerFactory.getLogger(BlockObjects.class)
                         .warn("Ignoring an uncommitted index: {}", damage.getMessage());
             }
+            return Optional.empty();
+        }
+    }
+
+    /** Applies the releases that the block's row holds. */
+    void addReleases(List<ByteString> releases) throws IOException {
+        for (ByteString encoded : releases) {
+            BlockRelease release = BlockRelease.parseFrom(encoded);
+            index.addReleases(release.getSequence(), release.getReleases());
         }
     }
 
@@ -103,8 +120,8 @@ final class BlockObjects {
         return index.isChanged() || indexDamage != null || getNextGeneration() > row.getGeneration() + 1;
     }
 
-    /** Notes the missing packs, and rewrites those of which half is erased. */
-    void maintainPacks(long firstNonce) throws Exception {
+    /** Notes the missing packs, and rewrites {@code salvagedPacks} and those of which half is erased. */
+    void maintainPacks(long firstNonce, Set<ObjectName.Pack> salvagedPacks) throws Exception {
         long nonce = firstNonce;
         for (Map.Entry<ObjectName.Pack, List<BlockIndex.Entry>> packEntries :
                 index.groupEntriesByPack().entrySet()) {
@@ -113,7 +130,7 @@ final class BlockObjects {
                     .mapToInt(entry -> entry.slot().sizeBytes())
                     .sum();
             try {
-                if (2L * liveBytes < index.getPackSizeBytes(pack)) {
+                if (2L * liveBytes < index.getPackSizeBytes(pack) || salvagedPacks.contains(pack)) {
                     compactPack(pack, packEntries.getValue(), liveBytes, nonce++);
                 } else if (pack.generation() < getNextGeneration() && !listedNames.contains(pack)) {
                     objects.readRange(block, pack, 0, 1);
@@ -127,7 +144,15 @@ final class BlockObjects {
     private void compactPack(ObjectName.Pack pack, List<BlockIndex.Entry> entries, int liveBytes, long nonce)
             throws Exception {
         byte[] source = objects.readObject(block, pack);
-        if (!ObjectFrame.isIntact(source) || source.length != index.getPackSizeBytes(pack)) {
+        RecordCipher cipher = new RecordCipher();
+        if ((!ObjectFrame.isIntact(source) || source.length != index.getPackSizeBytes(pack))
+                && entries.stream()
+                        .anyMatch(entry -> cipher.decryptRecord(
+                                        block.getMessageId(entry.getSequence()),
+                                        entry.slot(),
+                                        source,
+                                        entry.slot().offset())
+                                .isEmpty())) {
             throw new DamagedObjectException(block, pack, /* isMissing= */ false);
         }
         ObjectName.Pack name = new ObjectName.Pack(getNextGeneration(), nonce);
@@ -145,7 +170,7 @@ final class BlockObjects {
     BlockRow uploadIndex(long nonce) throws Exception {
         ObjectName.Index name = new ObjectName.Index(getNextGeneration(), nonce, index.getSlotCount());
         objects.putObject(block, name, index.encodeIndex()).call();
-        return BlockRow.newBuilder()
+        return row.toBuilder()
                 .setGeneration(name.generation())
                 .setIndexName(name.toString())
                 .setRecordCount(index.getRecordCount())
@@ -163,12 +188,16 @@ final class BlockObjects {
         currentName.ifPresent(superseded::remove);
         superseded.removeAll(index.groupEntriesByPack().keySet());
         superseded.removeIf(name -> name.generation() > committed.getGeneration());
-        if (superseded.isEmpty() || currentName.isEmpty()) {
+        if (currentName.isEmpty()) {
             return true;
         }
         if (!listedNames.contains(currentName.get())
                 && !objects.listObjects(block).contains(currentName.get())) {
             return false;
+        }
+        if (!problems.isEmpty()) {
+            // A pack that this index omits may have the records of a missing one.
+            superseded.removeIf(ObjectName.Pack.class::isInstance);
         }
         for (ObjectName name : superseded.stream()
                 .sorted(Comparator.comparing(ObjectName.Pack.class::isInstance))

@@ -1,13 +1,11 @@
 package io.stageflow.cluster.archive;
 
-import com.google.protobuf.ByteString;
 import io.stageflow.cluster.archive.format.BlockId;
 import io.stageflow.cluster.archive.format.BlockIndex;
 import io.stageflow.cluster.archive.format.DamagedObjectException;
 import io.stageflow.cluster.archive.format.ObjectName;
 import io.stageflow.cluster.archive.format.PackBuilder;
 import io.stageflow.cluster.archive.format.Slot;
-import io.stageflow.cluster.archive.proto.BlockRelease;
 import io.stageflow.cluster.archive.proto.BlockRow;
 import io.stageflow.cluster.archive.proto.RecordSummary;
 import io.stageflow.cluster.io.Futures;
@@ -17,6 +15,8 @@ import io.stageflow.cluster.log.proto.RecordHeader;
 import io.stageflow.cluster.log.repair.CopyGroup;
 import io.stageflow.cluster.log.repair.CopyLister;
 import io.stageflow.cluster.log.store.Releases;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -26,12 +26,13 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Brings one block of the archive up to date: it erases the released records, uploads the missing ones, commits the new
- * index and deletes what that replaces. It may stop anywhere, and may run on several nodes at once. Owned by the event
- * loop.
+ * index and deletes what that replaces, and evicts the nodes' copies. It may stop anywhere, and may run on several
+ * nodes at once. Owned by the event loop.
  */
 final class BlockUpdate {
     /** Bounds the work that a failure repeats, and the time for which erasure waits. */
@@ -44,71 +45,149 @@ final class BlockUpdate {
      */
     record Outcome(boolean isComplete, boolean hasLaterRecords, int archivedCount, List<String> problems) {}
 
+    /**
+     * What a verification has found, and an update repairs.
+     *
+     * @param unreadableSequences the records of {@code damagedPacks} that cannot be decrypted
+     * @param acceptsLoss whether to give up the records that neither the archive nor a node has
+     */
+    record Repair(Set<ObjectName.Pack> damagedPacks, Set<Long> unreadableSequences, boolean acceptsLoss) {}
+
     private final ArchiveContext context;
     private final CopyLister lister;
     private final BlockId block;
     private final long dueEndSequence;
-    private final @Nullable Set<ObjectName.Pack> damagedPacks;
+    private final @Nullable Repair repair;
+    private SequenceSet abandoned = new SequenceSet();
     private boolean hasMorePacks;
     private int archivedCount;
 
     /**
      * @param dueEndSequence the records from this one on are too young to be archived
-     * @param damagedPacks the packs whose records a repair uploads again, or null unless this is a repair
+     * @param repair null unless an operator has asked for one
      */
     BlockUpdate(
-            ArchiveContext context,
-            CopyLister lister,
-            BlockId block,
-            long dueEndSequence,
-            @Nullable Set<ObjectName.Pack> damagedPacks) {
+            ArchiveContext context, CopyLister lister, BlockId block, long dueEndSequence, @Nullable Repair repair) {
         this.context = context;
         this.lister = lister;
         this.block = block;
         this.dueEndSequence = dueEndSequence;
-        this.damagedPacks = damagedPacks;
+        this.repair = repair;
     }
 
     CompletableFuture<Outcome> runUpdate() {
         return context.catalog()
                 .openBlockRow(block)
-                .thenCompose(row -> context.runBlocking(() -> new BlockObjects(context.objects(), block, row.value()))
-                        .thenCompose(objects -> lister.listCopies(
-                                        block.streamId(), block.getStartSequence(), block.getEndSequence())
-                                .thenCompose(listing -> updateBlock(row, objects, listing))));
+                .thenCompose(row -> lister.listCopies(
+                                block.streamId(), block.getStartSequence(), block.getEndSequence())
+                        .thenCompose(listing -> context.runBlocking(() -> new BlockObjects(
+                                        context.objects(), block, row.value(), listSequencesOnNodes(listing)::contains))
+                                .thenCompose(objects -> updateBlock(row, objects, listing))));
+    }
+
+    private static SequenceSet listSequencesOnNodes(CopyLister.Listing listing) {
+        SequenceSet sequences = new SequenceSet();
+        listing.records().stream()
+                .filter(CopyGroup::isLive)
+                .forEach(record -> sequences.add(record.messageId.sequence()));
+        return SequenceSets.computeDifference(sequences, listing.evicted());
     }
 
     private CompletableFuture<Outcome> updateBlock(
             Catalog.Row<BlockRow> row, BlockObjects objects, CopyLister.Listing listing) {
+        boolean acceptsLoss = repair != null && repair.acceptsLoss();
+        abandoned = SequenceSet.fromDeltas(row.value().getAbandonedDeltasList());
         Optional<DamagedObjectException> damage = objects.getIndexDamage();
-        if (damage.isPresent() && damagedPacks == null) {
+        // The nodes witness what was committed. An index without it comes from an outdated row or listing, and its
+        // commit would delete the only copies.
+        SequenceSet lacking = listLackingSequences(listing, objects.getIndex(), abandoned);
+        if (!lacking.isEmpty() && !acceptsLoss) {
+            return reportIndexDamage(
+                    row,
+                    listing,
+                    describeLoss(
+                            damage.map(Throwable::getMessage)
+                                    .orElse("no index of block=" + block.getPath() + " is current"),
+                            SequenceSets.countSequences(lacking)));
+        }
+        if (damage.isPresent() && repair == null) {
             return reportIndexDamage(row, listing, damage.get().getMessage());
         }
-        boolean hasLostPair = lister.hasLostPair(block.streamId().nodeId());
+        abandoned.addAll(lacking);
         long firstNonce = drawNonce();
-        return context.runBlocking(() -> applyReleasesAndListUploads(objects.getIndex(), listing, hasLostPair))
+        return context.runBlocking(() -> {
+                    objects.addReleases(row.stored().getReleasesList());
+                    return applyReleasesAndListUploads(objects.getIndex(), listing);
+                })
                 .thenCompose(records -> uploadRecords(objects, records))
                 .thenCompose(_ -> context.runBlocking(() -> {
-                    for (ByteString encoded : row.stored().getReleasesList()) {
-                        BlockRelease release = BlockRelease.parseFrom(encoded);
-                        objects.getIndex().addReleases(release.getSequence(), release.getReleases());
+                    objects.addReleases(row.stored().getReleasesList());
+                    if (repair != null && acceptsLoss) {
+                        abandonUnreadableRecords(objects.getIndex(), repair);
                     }
-                    objects.maintainPacks(firstNonce);
+                    objects.maintainPacks(firstNonce, repair == null ? Set.of() : repair.damagedPacks());
                     return row.value().getRecordCount() - objects.getIndex().getRecordCount();
                 }))
-                .thenCompose(lostCount -> damage.isPresent() && !damage.get().isMissing && lostCount > 0
+                .thenCompose(lostCount -> damage.isPresent() && lostCount > 0 && !acceptsLoss
                         ? reportIndexDamage(
-                                row,
-                                listing,
-                                "%s, and no node has %d of its records; restore it, or delete it to give them up"
-                                        .formatted(damage.get().getMessage(), lostCount))
+                                row, listing, describeLoss(damage.get().getMessage(), lostCount))
                         : commitIndex(row, objects)
-                                .thenApply(isDeleted -> createOutcome(
-                                        listing,
-                                        isDeleted
-                                                && !hasMorePacks
-                                                && !row.stored().getHasMoreReleases(),
-                                        objects.listProblems())));
+                                .thenCompose(isListed -> evictRecords(objects, listing, isListed)
+                                        .thenApply(_ -> createOutcome(
+                                                listing,
+                                                isListed
+                                                        && !hasMorePacks
+                                                        && !row.stored().getHasMoreReleases(),
+                                                objects.listProblems()))));
+    }
+
+    /** Returns the evicted sequences that {@code index} does not account for. */
+    static SequenceSet listLackingSequences(CopyLister.Listing listing, BlockIndex index, SequenceSet abandoned) {
+        return SequenceSets.computeDifference(
+                SequenceSets.computeDifference(listing.evicted(), index.listSequences()), abandoned);
+    }
+
+    private static String describeLoss(@Nullable String problem, long recordCount) {
+        return "%s, and no node has %d of its records; restore the object, or give them up with `archive verify --repair --accept-loss`"
+                .formatted(problem, recordCount);
+    }
+
+    private void abandonUnreadableRecords(BlockIndex index, Repair findings) {
+        for (long sequence : findings.unreadableSequences()) {
+            if (index.getSlot(sequence) instanceof Slot.Stored slot
+                    && findings.damagedPacks().contains(slot.pack())) {
+                index.removeRecord(sequence);
+                abandoned.add(sequence);
+            }
+        }
+    }
+
+    /** Follows the commit of the index. {@code isListed} says that a listing finds it, even without the catalog. */
+    private CompletableFuture<?> evictRecords(BlockObjects objects, CopyLister.Listing listing, boolean isListed) {
+        if (!context.settings().evictsRecords()
+                || !isListed
+                || !objects.listProblems().isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        SequenceSet sequences = objects.getIndex().listSequences();
+        sequences.removeRange(dueEndSequence, Long.MAX_VALUE);
+        // Takeovers, replays and sweeps decide about an unfinished record from its batch header.
+        Stream.concat(
+                        listing.records().stream()
+                                .filter(record -> record.hasInput)
+                                .map(record -> record.messageId),
+                        objects.getIndex().listEntries().stream()
+                                .filter(entry -> entry.summary().getHasInput())
+                                .map(entry -> block.getMessageId(entry.getSequence())))
+                .filter(messageId -> !lister.isFinished(messageId))
+                .forEach(messageId -> sequences.removeRange(messageId.sequence(), messageId.sequence() + 1));
+        boolean isKnownToAll =
+                SequenceSets.computeDifference(sequences, listing.evicted()).isEmpty()
+                        && listing.records().stream()
+                                .noneMatch(record -> listing.evicted().contains(record.messageId.sequence()));
+        return isKnownToAll
+                ? CompletableFuture.completedFuture(null)
+                : lister.evictRecords(block.streamId(), sequences);
     }
 
     private CompletableFuture<Outcome> reportIndexDamage(
@@ -123,39 +202,30 @@ final class BlockUpdate {
     }
 
     /** Applies the holders' releases to {@code index}, and returns the records that it lacks. */
-    private List<CopyGroup> applyReleasesAndListUploads(
-            BlockIndex index, CopyLister.Listing listing, boolean hasLostPair) {
+    private List<CopyGroup> applyReleasesAndListUploads(BlockIndex index, CopyLister.Listing listing) {
         List<CopyGroup> uploads = new ArrayList<>();
         for (CopyGroup record : listing.records()) {
             long sequence = record.messageId.sequence();
-            index.addReleases(sequence, record.getReleases());
-            Optional<BlockIndex.Entry> entry = index.findEntry(sequence);
-            if (entry.isPresent()) {
-                // With a lost pair, a chunk can look like an orphan although the archive has the record that lists it.
-                if (!hasLostPair && isDiscardedChunk(entry.get().summary(), record)) {
-                    index.eraseRecord(sequence);
-                } else if (record.isLive()
-                        && damagedPacks != null
-                        && damagedPacks.contains(entry.get().slot().pack())) {
+            Slot slot = index.getSlot(sequence);
+            if (slot instanceof Slot.Stored stored) {
+                index.addReleases(sequence, record.getReleases());
+                if (record.isLive() && repair != null && repair.damagedPacks().contains(stored.pack())) {
                     uploads.add(record);
                 }
-            } else if (sequence < dueEndSequence && index.getSlot(sequence) == Slot.Empty.NOT_ARCHIVED) {
+            } else if (sequence < dueEndSequence && slot == Slot.Empty.NOT_ARCHIVED) {
                 if (record.isLive()) {
                     uploads.add(record);
                 } else if (record.getReleases().getIsReleased()) {
+                    index.addReleases(sequence, record.getReleases());
+                } else if (!record.hasInput
+                        && !listing.mayLackCopies()
+                        && !listing.evicted().contains(sequence)) {
+                    // Every copy is discarded, so this is a chunk of an aborted upload.
                     index.eraseRecord(sequence);
                 }
             }
         }
         return uploads;
-    }
-
-    /** A discard concerns one location, so it erases a chunk only once it has reached all that were live. */
-    private static boolean isDiscardedChunk(RecordSummary summary, CopyGroup record) {
-        return summary.getLocationsCount() > 0
-                && !record.isLive()
-                && summary.getLocationsList().stream()
-                        .allMatch(location -> record.isDiscardedAt(RecordLocation.decode(location.toByteArray())));
     }
 
     private CompletableFuture<Void> uploadRecords(BlockObjects objects, List<CopyGroup> records) {
@@ -165,7 +235,7 @@ final class BlockUpdate {
         AtomicInteger packCount = new AtomicInteger();
         return Futures.repeatWhileTrue(context.environment(), () -> {
             // A repair is one update, since it cannot commit a part of a replacement for a damaged index.
-            hasMorePacks = packs.hasNext() && damagedPacks == null && packCount.get() == MAX_PACK_COUNT;
+            hasMorePacks = packs.hasNext() && repair == null && packCount.get() == MAX_PACK_COUNT;
             return !packs.hasNext() || hasMorePacks
                     ? CompletableFuture.completedFuture(false)
                     : uploadPack(objects, packs.next()).thenApply(count -> {
@@ -207,19 +277,16 @@ final class BlockUpdate {
 
     private static RecordSummary summarizeRecord(CopyGroup copies, byte[] record) {
         RecordHeader header = RecordCodec.decodeHeader(record);
-        RecordSummary.Builder summary = RecordSummary.newBuilder()
+        return RecordSummary.newBuilder()
                 .setSequence(copies.messageId.sequence())
                 .setHasInput(copies.hasInput)
                 .addAllKeys(header.getKeysList())
                 .addAllChunkReferences(header.getChunkReferencesList())
-                .setReleases(copies.getReleases());
-        if (header.getKeysCount() == 0 && !copies.hasInput) {
-            copies.listLiveLocations().forEach(location -> summary.addLocations(location.toByteString()));
-        }
-        return summary.build();
+                .setReleases(copies.getReleases())
+                .build();
     }
 
-    /** Returns whether the superseded objects are deleted. */
+    /** Returns whether the store lists the index, and the superseded objects are deleted. */
     private CompletableFuture<Boolean> commitIndex(Catalog.Row<BlockRow> row, BlockObjects objects) {
         long nonce = drawNonce();
         // The new index no longer lists these chunks, which may be in other blocks.
@@ -233,7 +300,14 @@ final class BlockUpdate {
                 .thenCompose(_ -> objects.needsCommit()
                         ? context.runBlocking(() -> objects.uploadIndex(nonce))
                         : CompletableFuture.completedFuture(row.value()))
-                .thenCompose(value -> context.catalog().replaceBlockRow(block, row, value))
+                .thenCompose(value -> context.catalog()
+                        .replaceBlockRow(
+                                block,
+                                row,
+                                value.toBuilder()
+                                        .clearAbandonedDeltas()
+                                        .addAllAbandonedDeltas(abandoned.toDeltas())
+                                        .build()))
                 .thenCompose(committed -> objects.listProblems().isEmpty()
                         ? CompletableFuture.completedFuture(committed)
                         : context.catalog()

@@ -13,6 +13,8 @@ import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.repair.CopyGroup;
 import io.stageflow.cluster.log.repair.CopyLister;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -35,6 +38,7 @@ final class BlockVerifier {
     private final BlockId block;
     private final long archivedEndSequence;
     private final Set<ObjectName.Pack> damagedPacks = new HashSet<>();
+    private final Set<Long> unreadableSequences = new TreeSet<>();
     private final List<String> problems = new ArrayList<>();
     private int packCount;
     private int intactCount;
@@ -49,8 +53,8 @@ final class BlockVerifier {
     }
 
     /** Valid once {@link #verifyBlock} has completed. */
-    Set<ObjectName.Pack> getDamagedPacks() {
-        return damagedPacks;
+    BlockUpdate.Repair planRepair(boolean acceptsLoss) {
+        return new BlockUpdate.Repair(damagedPacks, unreadableSequences, acceptsLoss);
     }
 
     /** Fails with {@link UnavailableException} if an update of the block may have caused a finding. */
@@ -61,7 +65,7 @@ final class BlockVerifier {
                         .thenCompose(index -> index.isEmpty()
                                 ? CompletableFuture.completedFuture(null)
                                 : lister.listCopies(block.streamId(), block.getStartSequence(), block.getEndSequence())
-                                        .thenCompose(listing -> compareCopies(index.get(), listing.records())))
+                                        .thenCompose(listing -> compareCopies(row, index.get(), listing)))
                         .thenCompose(_ -> problems.isEmpty()
                                 ? CompletableFuture.completedFuture(null)
                                 : context.catalog().requireBlockRow(block, row)))
@@ -80,7 +84,14 @@ final class BlockVerifier {
         }
     }
 
-    private CompletableFuture<Void> compareCopies(BlockIndex index, List<CopyGroup> records) {
+    private CompletableFuture<Void> compareCopies(BlockRow row, BlockIndex index, CopyLister.Listing listing) {
+        SequenceSet lacking =
+                BlockUpdate.listLackingSequences(listing, index, SequenceSet.fromDeltas(row.getAbandonedDeltasList()));
+        if (!lacking.isEmpty()) {
+            problems.add("the catalog's index of block=%s lacks %d records that the nodes have deleted"
+                    .formatted(block.getPath(), SequenceSets.countSequences(lacking)));
+        }
+        List<CopyGroup> records = listing.records();
         Map<Long, CopyGroup> copies = new HashMap<>();
         records.forEach(record -> copies.put(record.messageId.sequence(), record));
         List<CopyGroup> unarchived = records.stream()
@@ -93,9 +104,7 @@ final class BlockVerifier {
                         context.environment(),
                         List.copyOf(index.groupEntriesByPack().entrySet()),
                         pack -> context.runBlocking(() -> readPack(pack.getKey()))
-                                .thenCompose(object -> object.isEmpty()
-                                        ? CompletableFuture.completedFuture(null)
-                                        : comparePack(pack.getKey(), object.get(), pack.getValue(), copies))));
+                                .thenCompose(object -> comparePack(pack.getKey(), object, pack.getValue(), copies))));
     }
 
     /**
@@ -112,17 +121,18 @@ final class BlockVerifier {
                 });
     }
 
-    private Optional<byte[]> readPack(ObjectName.Pack name) throws IOException {
+    /** Returns no bytes for a missing pack. */
+    private byte[] readPack(ObjectName.Pack name) throws IOException {
         packCount++;
         try {
             byte[] object = context.objects().readObject(block, name);
             if (!ObjectFrame.isIntact(object)) {
                 reportDamage(name, /* isMissing= */ false);
             }
-            return Optional.of(object);
+            return object;
         } catch (DamagedObjectException _) {
             reportDamage(name, /* isMissing= */ true);
-            return Optional.empty();
+            return new byte[0];
         }
     }
 
@@ -143,6 +153,7 @@ final class BlockVerifier {
                                 .filter(record -> RecordCodec.isIntact(messageId, record))
                                 .isEmpty()) {
                             reportDamage(name, /* isMissing= */ false);
+                            unreadableSequences.add(entry.getSequence());
                             continue;
                         }
                         intactCount++;

@@ -44,7 +44,7 @@ final class Catalog {
     private final PartitionClient partitions;
     private final Map<BlockId, PendingReleases> pendingReleases = new TreeMap<>();
 
-    private record PendingReleases(List<ByteString> releases, CompletableFuture<Void> stored) {}
+    private record PendingReleases(List<BlockRelease> releases, CompletableFuture<Void> stored) {}
 
     Catalog(NodeEnvironment environment, PartitionClient partitions) {
         this.environment = environment;
@@ -77,11 +77,6 @@ final class Catalog {
                 .thenApply(row -> new Row<>(decodeStoreRow(row.getValue()), row));
     }
 
-    /** Returns the row's value, which is not {@code value} if the row existed. */
-    CompletableFuture<StoreRow> createStoreRow(StoreRow value) {
-        return createRow(STORE_KEY, value.toByteString()).thenApply(Catalog::decodeStoreRow);
-    }
-
     CompletableFuture<Row<StoreRow>> replaceStoreRow(Row<StoreRow> expected, StoreRow value) {
         return replaceRow(STORE_KEY, expected, value);
     }
@@ -96,16 +91,20 @@ final class Catalog {
                 .thenApply(value -> Codec.decodeTrusted(BlockRow::parseFrom, value.toByteArray()));
     }
 
-    /** Creates the block's row if it is absent, and returns it with its first releases. */
-    CompletableFuture<Row<BlockRow>> openBlockRow(BlockId block) {
+    /** Returns the block's row with its first releases. */
+    CompletableFuture<Row<BlockRow>> readBlockRowWithReleases(BlockId block) {
         return partitions
                 .readCatalogRow(block.getPath(), /* includesReleases= */ true, TIMEOUT)
-                .thenCompose(row -> row.getValue().isEmpty()
+                .thenApply(row -> new Row<>(
+                        Codec.decodeTrusted(BlockRow::parseFrom, row.getValue().toByteArray()), row));
+    }
+
+    /** Creates the block's row if it is absent, and returns it with its first releases. */
+    CompletableFuture<Row<BlockRow>> openBlockRow(BlockId block) {
+        return readBlockRowWithReleases(block)
+                .thenCompose(row -> row.stored().getValue().isEmpty()
                         ? createRow(block.getPath(), NEW_BLOCK_ROW).thenCompose(_ -> openBlockRow(block))
-                        : CompletableFuture.completedFuture(new Row<>(
-                                Codec.decodeTrusted(
-                                        BlockRow::parseFrom, row.getValue().toByteArray()),
-                                row)));
+                        : CompletableFuture.completedFuture(row));
     }
 
     /** Also removes the releases that were read with {@code expected}. */
@@ -141,8 +140,7 @@ final class Catalog {
                 .add(BlockRelease.newBuilder()
                         .setSequence(messageId.sequence())
                         .setReleases(releases)
-                        .build()
-                        .toByteString());
+                        .build());
         return pending.stored();
     }
 
@@ -156,12 +154,21 @@ final class Catalog {
                         pending.releases().stream()
                                 .gather(Gatherers.windowFixed(MAX_RELEASES_PER_UPDATE))
                                 .toList(),
-                        releases -> partitions.updateCatalogRow(CatalogUpdate.newBuilder()
-                                .setKey(block.getPath())
-                                .addAllAddedReleases(releases)
-                                .build())),
+                        releases -> storeReleases(block, releases)),
                 pending.stored()::complete,
                 pending.stored()::completeExceptionally));
+    }
+
+    /** An absent row ignores releases, which its holders have. That of a whole record may have no holder. */
+    private CompletableFuture<CatalogRow> storeReleases(BlockId block, List<BlockRelease> releases) {
+        boolean createsRow =
+                releases.stream().anyMatch(release -> release.getReleases().getIsReleased());
+        return partitions.updateCatalogRow(CatalogUpdate.newBuilder()
+                .setKey(block.getPath())
+                .setNewValue(createsRow ? NEW_BLOCK_ROW : ByteString.EMPTY)
+                .addAllAddedReleases(
+                        releases.stream().map(BlockRelease::toByteString).toList())
+                .build());
     }
 
     /** Fails with {@link UnavailableException} if the row is no longer {@code expected}. */

@@ -9,7 +9,6 @@ import io.stageflow.cluster.keyed.proto.CatalogRow;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.repair.CopyLister;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
@@ -40,6 +39,7 @@ final class WriterArchiver {
     private static final int MAX_RECHECKED_BLOCK_COUNT = 4;
 
     private final ArchiveContext context;
+    private final StoreOwnership ownership;
     private final int writerNodeId;
     private final long minAgeMillis;
     private final LongConsumer archivedCounter;
@@ -55,10 +55,11 @@ final class WriterArchiver {
     private Catalog.Row<WriterRow> row =
             new Catalog.Row<>(WriterRow.getDefaultInstance(), CatalogRow.getDefaultInstance());
 
-    WriterArchiver(ArchiveContext context, int writerNodeId, Duration minAge, LongConsumer archivedCounter) {
+    WriterArchiver(ArchiveContext context, StoreOwnership ownership, int writerNodeId, LongConsumer archivedCounter) {
         this.context = context;
         this.writerNodeId = writerNodeId;
-        this.minAgeMillis = minAge.toMillis();
+        this.ownership = ownership;
+        this.minAgeMillis = context.settings().minAge().toMillis();
         this.archivedCounter = archivedCounter;
     }
 
@@ -261,8 +262,9 @@ final class WriterArchiver {
     }
 
     private CompletableFuture<BlockUpdate.Outcome> updateBlock(CopyLister lister, BlockId block, long dueEndSequence) {
+        ownership.requireOwnership();
         long startNanos = context.environment().getEventLoop().getNanoTime();
-        return new BlockUpdate(context, lister, block, dueEndSequence, /* damagedPacks= */ null)
+        return new BlockUpdate(context, lister, block, dueEndSequence, /* repair= */ null)
                 .runUpdate()
                 .thenCompose(outcome -> {
                     archivedCounter.accept(outcome.archivedCount());

@@ -1,5 +1,5 @@
 /**
- * Copies old records of the message log to an object store. {@code docs/archive.md} describes the behaviour, and the
+ * Moves old records of the message log to an object store. {@code docs/archive.md} describes the behaviour, and the
  * subpackage {@code format} the objects.
  *
  * <p>The catalog has a row per block, which names the block's index and holds later releases. Any number of nodes may
@@ -13,7 +13,10 @@
  *       committed row of at least its generation omits it, so no writer can commit a deleted object.
  *   <li>A release goes to the holders and then to the row, if that exists. The row exists before the holders are
  *       listed, so each release is in that listing or reaches the row.
- *   <li>An erased record is never stored again.
+ *   <li>A record that a committed index has erased is never stored again.
+ *   <li>A record is evicted from the nodes only after a committed index, which a listing shows, has stored or erased
+ *       it. No index is committed, and no object deleted, unless that index accounts for every evicted record.
+ *   <li>Only the cluster that has the store's current marker changes the store.
  * </ul>
  */
 package io.stageflow.cluster.archive;

@@ -48,6 +48,9 @@ public final class LogMethods {
     public static final RpcMethod<RecordCopies, RecordCopies> FIND_COPIES =
             new RpcMethod<>(34, "log-find-copies", RecordCopies.parser(), RecordCopies.parser());
 
+    public static final RpcMethod<StreamState, StreamState> EVICT =
+            new RpcMethod<>(35, "log-evict", StreamState.parser(), StreamState.parser());
+
     public static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private LogMethods() {}

@@ -23,7 +23,9 @@ public sealed interface ReadResult {
         /** The record is dead at this location, although its keys have not released it. */
         DISCARDED,
         /** The record has a lasting read error. Its bytes may be intact. */
-        UNREADABLE;
+        UNREADABLE,
+        /** The record was evicted: the archive has it, unless it was erased there. */
+        ARCHIVED;
 
         private static final List<Absence> BY_ATTACHMENT_SIZE = List.of(values());
 

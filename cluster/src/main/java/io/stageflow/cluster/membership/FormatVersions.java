@@ -16,9 +16,6 @@ public final class FormatVersions {
     /** Registry records with the explicit account ids of a user file. */
     public static final int ACCOUNT_IDS = 4;
 
-    /** The archive's catalog and the messages about archived blocks. */
-    public static final int ARCHIVE = 5;
-
     /** Raft logs with committed entries that are neither applied nor repeated by a checkpoint. */
     public static final int LAGGING_APPLY = 6;
 
@@ -30,6 +27,9 @@ public final class FormatVersions {
 
     /** Summaries of bodies that travel with deliveries and ranges, and ranges of over 512 messages. */
     public static final int SUMMARIES = 10;
+
+    /** The archive: its catalog, its flag in the map, and the eviction of records from the nodes. */
+    public static final int ARCHIVE = 11;
 
     /** Requests that copy the results of a deferred stage between members. */
     public static final int RESULT_COPIES = 12;

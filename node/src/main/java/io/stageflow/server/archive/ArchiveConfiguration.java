@@ -36,7 +36,8 @@ public final class ArchiveConfiguration {
         }
         return store.map(present -> new ArchiveSettings(
                 present,
-                settings.find("archive.after", Settings::parseDuration).orElse(ArchiveSettings.DEFAULT_MIN_AGE)));
+                settings.find("archive.after", Settings::parseDuration).orElse(ArchiveSettings.DEFAULT_MIN_AGE),
+                !settings.find("archive.keep_copies", Settings::parseBoolean).orElse(false)));
     }
 
     private static BlobStore createStore(Settings settings, String url) {

@@ -41,10 +41,11 @@ public final class ArchiveRoutes {
                         operations.runOnAllNodes(STATUS_OPERATION, "", Archive.Status.class, STATUS_TIMEOUT).stream()
                                 .map(result -> new NodeState(result.nodeId(), result.value(), result.error()))
                                 .toList()));
-        server.addRoute("POST", "/archive/verify-store", exchange -> {
-            boolean isRepair = AdminServer.getParameter(exchange, "repair", Settings::parseBoolean);
-            return createResponse(archive -> archive.startVerification(isRepair));
+        server.addRoute("POST", "/archive/take-over", exchange -> {
+            boolean allowsEmptyStore = AdminServer.getParameter(exchange, "allow_empty", Settings::parseBoolean);
+            return createResponse(archive -> archive.takeOverStore(allowsEmptyStore));
         });
+        server.addRoute("POST", "/archive/verify-store", _ -> createResponse(Archive::startVerification));
         server.addRoute("GET", "/archive/blocks", exchange -> {
             int writerNodeId =
                     AdminServer.getParameter(exchange, "node_id", Settings.createIntegerParser(0, Integer.MAX_VALUE));
@@ -57,8 +58,8 @@ public final class ArchiveRoutes {
                     "block",
                     path -> BlockId.parsePath(path)
                             .orElseThrow(() -> new IllegalArgumentException("expected NODE/EPOCH/BLOCK/")));
-            boolean isRepair = AdminServer.getParameter(exchange, "repair", Settings::parseBoolean);
-            return createResponse(archive -> archive.verifyBlock(block, isRepair));
+            Archive.Repair repair = AdminServer.getParameter(exchange, "repair", Archive.Repair::valueOf);
+            return createResponse(archive -> archive.verifyBlock(block, repair));
         });
     }
 

@@ -50,6 +50,8 @@ public final class S3BlobStore implements BlobStore {
      */
     public S3BlobStore(
             String bucket, String prefix, @Nullable URI endpoint, String region, AwsCredentialsProvider credentials) {
+        // HttpURLConnection otherwise keeps five idle connections, and parallel reads would each open another.
+        System.getProperties().putIfAbsent("http.maxConnections", "64");
         this.bucket = bucket;
         this.prefix = prefix;
         client = S3Client.builder()

@@ -39,6 +39,30 @@ final class ArchiveCommand {
                 : 1;
     }
 
+    @Command(
+            name = "take-over",
+            description =
+                    "Make this cluster the owner of its store, after a restore or a change of archive.url. Any other copy of the cluster loses the store, and this one erases what it expunges.")
+    void takeOverStore(
+            @Mixin AdminOptions admin,
+            @Option(
+                            names = "--allow-empty",
+                            description =
+                                    "Accept a store without this cluster's objects, although the nodes have deleted archived mail.")
+                    boolean allowsEmptyStore)
+            throws IOException, InterruptedException {
+        try (AdminClient client = admin.createClient()) {
+            admin.printResult(
+                    repeatRequest(
+                            client,
+                            "POST",
+                            "/archive/take-over",
+                            Map.of("allow_empty", allowsEmptyStore),
+                            Boolean.class),
+                    () -> System.out.println("This cluster owns the store. Run `archive verify --repair` next."));
+        }
+    }
+
     private static void printNode(ArchiveRoutes.NodeState node) {
         Archive.Status status = node.status();
         if (status == null) {
@@ -63,11 +87,20 @@ final class ArchiveCommand {
             @Option(
                             names = "--repair",
                             description = "Upload what is missing or damaged again, from the nodes' copies.")
-                    boolean isRepair)
+                    boolean isRepair,
+            @Option(
+                            names = "--accept-loss",
+                            description =
+                                    "Repair, and give up for good the mail that neither the archive nor a node has.")
+                    boolean acceptsLoss)
             throws IOException, InterruptedException {
         List<Archive.Verification> results;
         try (AdminClient client = admin.createClient()) {
-            results = verifyBlocks(client, isRepair);
+            results = verifyBlocks(
+                    client,
+                    acceptsLoss
+                            ? Archive.Repair.ACCEPT_LOSS
+                            : isRepair ? Archive.Repair.FROM_COPIES : Archive.Repair.NONE);
         }
         Report report = new Report(
                 results.size(),
@@ -92,18 +125,17 @@ final class ArchiveCommand {
         return report.problems().isEmpty() ? 0 : 1;
     }
 
-    private static List<Archive.Verification> verifyBlocks(AdminClient client, boolean isRepair)
+    private static List<Archive.Verification> verifyBlocks(AdminClient client, Archive.Repair repair)
             throws InterruptedException {
         List<Archive.Verification> results = new ArrayList<>();
-        for (int nodeId :
-                repeatRequest(client, "POST", "/archive/verify-store", Map.of("repair", isRepair), int[].class)) {
+        for (int nodeId : repeatRequest(client, "POST", "/archive/verify-store", Map.of(), int[].class)) {
             for (String block :
                     repeatRequest(client, "GET", "/archive/blocks", Map.of("node_id", nodeId), String[].class)) {
                 results.add(repeatRequest(
                         client,
                         "POST",
                         "/archive/verify-block",
-                        Map.of("block", block, "repair", isRepair),
+                        Map.of("block", block, "repair", repair),
                         Archive.Verification.class));
             }
         }

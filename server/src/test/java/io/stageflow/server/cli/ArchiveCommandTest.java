@@ -21,7 +21,7 @@ class ArchiveCommandTest {
                         directory,
                         ProductionCluster.SYNTHETIC_USERS
                                 + server.formatSettings(S3Server.BUCKET, S3Server.SECRET)
-                                + "archive.after = 1s\nerasure_period = 15s\n")) {
+                                + "archive.after = 1s\narchive.keep_copies = true\nerasure_period = 15s\n")) {
             cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
             cluster.sendMessage(0, "user1", "archivedword");
             cluster.sendMessage(0, "user2", "expungedword");

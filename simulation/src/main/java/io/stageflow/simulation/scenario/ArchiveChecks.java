@@ -14,14 +14,17 @@ import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The archive of a scenario: its store, and what must hold of it once the faults have ended. */
 final class ArchiveChecks {
     private static final Duration MIN_AGE = Duration.ofSeconds(2);
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final double FAULT_PROBABILITY = 0.04;
 
     private final ScenarioCluster cluster;
@@ -32,7 +35,54 @@ final class ArchiveChecks {
         this.cluster = cluster;
         store = new SimulatedBlobStore(cluster.simulation, seed);
         store.setFaultProbability(FAULT_PROBABILITY);
-        cluster.archiveSettings = Optional.of(new ArchiveSettings(store, MIN_AGE));
+        cluster.archiveSettings = Optional.of(new ArchiveSettings(store, MIN_AGE, /* evictsRecords= */ true));
+    }
+
+    /** Checks from now on that the store has every referenced record that any node would delete. */
+    void checkEvictionsRepeatedly() {
+        List<Operation> evicted = listEvictedOperations().stream()
+                .filter(ArchiveChecks::isReferenced)
+                .toList();
+        Map<MessageId, byte[]> records = evicted.isEmpty() ? Map.of() : store.decryptRecords();
+        evicted.forEach(operation -> Invariant.EVICTED_RECORD_IS_ARCHIVED.check(
+                cluster.simulation, records.containsKey(getMessageId(operation)), operation::toString));
+        cluster.simulation.schedule(CHECK_INTERVAL, this::checkEvictionsRepeatedly);
+    }
+
+    /** Returns the evicted operations whose body is in the files of some node. */
+    List<Operation> listUndeletedOperations() {
+        Set<Operation> evicted = new HashSet<>(listEvictedOperations());
+        return cluster.listMachines().stream()
+                .flatMap(machine -> cluster.history.findBodies(machine.getDisk().readFiles("log")).stream())
+                .filter(evicted::contains)
+                .toList();
+    }
+
+    /** Returns the last operation unless it is evicted. No fault has interrupted it, so it is finished. */
+    List<Operation> listUnevictedProbes() {
+        Operation probe = cluster.history.listOperations().stream()
+                .filter(operation -> operation.state == Operation.State.ACKNOWLEDGED && isReferenced(operation))
+                .toList()
+                .getLast();
+        return listEvictedOperations().contains(probe) ? List.of() : List.of(probe);
+    }
+
+    private List<Operation> listEvictedOperations() {
+        return cluster.history.listOperations().stream()
+                .filter(operation -> operation.kind != Operation.Kind.RELEASE && !operation.referencesByKey.isEmpty())
+                .filter(operation -> cluster.machines.listRunningNodes().stream()
+                        .anyMatch(client -> client.node.getLog().isEvicted(getMessageId(operation))))
+                .toList();
+    }
+
+    private static MessageId getMessageId(Operation operation) {
+        return MessageId.fromReference(
+                operation.referencesByKey.values().iterator().next());
+    }
+
+    private static boolean isReferenced(Operation operation) {
+        return operation.kind != Operation.Kind.RELEASE
+                && operation.releasingKeys.size() < operation.referencesByKey.size();
     }
 
     void endFaults() {
@@ -43,8 +93,7 @@ final class ArchiveChecks {
     List<Operation> listUnarchivedOperations() {
         Map<MessageId, byte[]> records = store.decryptRecords();
         return cluster.history.listOperations().stream()
-                .filter(operation -> operation.kind != Operation.Kind.RELEASE
-                        && operation.releasingKeys.size() < operation.referencesByKey.size())
+                .filter(ArchiveChecks::isReferenced)
                 .filter(operation -> !Arrays.equals(
                         operation.body,
                         assembleBody(
@@ -75,8 +124,8 @@ final class ArchiveChecks {
         }
         NodeEnvironment environment = machine.getProcess();
         Archive archive = machine.getNode().node.findArchive().orElseThrow();
-        CompletableFuture<Void> verified = CompletableFuture.completedFuture(false)
-                .thenComposeAsync(archive::startVerification, environment.getEventLoop())
+        CompletableFuture<Void> verified = CompletableFuture.completedFuture(archive)
+                .thenComposeAsync(Archive::startVerification, environment.getEventLoop())
                 .thenCompose(nodeIds -> Futures.runSequentially(
                         environment,
                         nodeIds,
@@ -84,7 +133,7 @@ final class ArchiveChecks {
                                 .thenCompose(blocks -> Futures.runSequentially(
                                         environment,
                                         blocks,
-                                        block -> archive.verifyBlock(block, /* isRepair= */ false)
+                                        block -> archive.verifyBlock(block, Archive.Repair.NONE)
                                                 .thenAccept(found -> problems.addAll(found.problems()))))));
         cluster.simulation.awaitResult(verified.exceptionally(failure -> {
             problems.add(failure.toString());

@@ -98,6 +98,7 @@ public final class Scenario {
         if (hasUpgrade) {
             upgrade.scheduleUpgrade(faultPhaseDuration);
         }
+        archive.ifPresent(ArchiveChecks::checkEvictionsRepeatedly);
         checkNodesRepeatedly();
         simulation.advanceTime(faultPhaseDuration);
         cluster.traceEvent("all faults end");
@@ -168,6 +169,8 @@ public final class Scenario {
     private void checkArchive(ArchiveChecks checks) {
         awaitLiveness(Invariant.REFERENCED_BODY_ARCHIVED, checks::listUnarchivedOperations);
         awaitLiveness(Invariant.RELEASED_BODY_ERASED_FROM_ARCHIVE, checks::listUnerasedOperations);
+        awaitLiveness(Invariant.ARCHIVED_BODY_LEAVES_NODES, checks::listUnevictedProbes);
+        awaitLiveness(Invariant.ARCHIVED_BODY_LEAVES_NODES, checks::listUndeletedOperations);
         awaitLiveness(Invariant.ARCHIVE_MATCHES_CATALOG, checks::verifyArchive);
     }
 

@@ -3,12 +3,10 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.archive.Archive;
-import io.stageflow.cluster.archive.ArchiveSettings;
 import io.stageflow.cluster.archive.format.BlockId;
 import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.keyed.proto.CatalogRow;
-import io.stageflow.cluster.keyed.proto.CatalogUpdate;
 import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.RecordCodec;
@@ -19,39 +17,26 @@ import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.proto.AppendRequest;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.rpc.Packet;
-import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.simulation.SimulatedBlobStore;
-import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ArchiveTest {
-    private static final Duration MIN_AGE = Duration.ofSeconds(8);
-    private static final Duration ERASURE_PERIOD = Duration.ofSeconds(48);
-    private static final int LARGE_BODY_SIZE_BYTES = 2 * Body.CHUNK_SIZE_BYTES + 7;
-
-    private LogCluster cluster = new LogCluster(1, 3);
-    private SimulatedBlobStore store = new SimulatedBlobStore(cluster.simulation, 1);
-
-    @BeforeEach
-    void enableArchive() {
-        cluster.archiveSettings = Optional.of(new ArchiveSettings(store, MIN_AGE));
-        cluster.machines.listMachines().forEach(machine -> machine.setErasurePeriod(ERASURE_PERIOD));
-        cluster.machines.listMachines().forEach(this::restartMachine);
+/** The archive while the nodes keep their copies. */
+class ArchiveTest extends ArchiveFixture {
+    ArchiveTest() {
+        super(/* evictsRecords= */ false);
     }
 
     @Test
@@ -74,10 +59,10 @@ class ArchiveTest {
         destroyNodeCopies();
 
         cluster.assertReadable(elements);
-        double requestCount = cluster.machines.sumMetric("archive_requests");
+        AtomicInteger requestCount = countBlockRequests();
         cluster.assertReadable(elements.subList(0, 1));
 
-        assertThat(cluster.machines.sumMetric("archive_requests")).isEqualTo(requestCount + 1);
+        assertThat(requestCount).hasValue(1);
         assertThat(cluster.<Boolean>runCall(
                         node -> node.getLog().isBodyLost(elements.getLast().reference())))
                 .isFalse();
@@ -247,6 +232,8 @@ class ArchiveTest {
         damageObject(name, /* isMissing= */ false);
 
         assertThat(findReadFailure(elements.getFirst())).isInstanceOf(BodyUnreadableException.class);
+        // No node changes the store in the first 12 s after a start of all.
+        cluster.simulation.advanceTime(Duration.ofSeconds(15));
         assertThat(verifyArchive(true).getFirst().problems()).isNotEmpty();
         cluster.simulation.advanceTime(ERASURE_PERIOD);
         damageObject(name, /* isMissing= */ false);
@@ -337,7 +324,7 @@ class ArchiveTest {
     void refusesAnotherStore() {
         awaitArchived(sendRequests("a", 1, 1000));
         SimulatedBlobStore otherStore = new SimulatedBlobStore(cluster.simulation, 2);
-        cluster.archiveSettings = Optional.of(new ArchiveSettings(otherStore, MIN_AGE));
+        cluster.archiveSettings = Optional.of(createSettings(otherStore));
         restartMachine(cluster.machines.getMachine(0));
 
         sendRequests("a", 1, 1000);
@@ -356,12 +343,11 @@ class ArchiveTest {
     }
 
     @Test
-    void refusesTheFormerStoreAfterARepairOfAnother() {
+    void refusesTheFormerStoreAfterATakeoverOfAnother() {
         awaitArchived(sendRequests("a", 1, 1000));
-        cluster.archiveSettings =
-                Optional.of(new ArchiveSettings(new SimulatedBlobStore(cluster.simulation, 2), MIN_AGE));
+        cluster.archiveSettings = Optional.of(createSettings(new SimulatedBlobStore(cluster.simulation, 2)));
         restartMachine(cluster.machines.getMachine(0));
-        assertThat(findVerificationFailure(true)).isEmpty();
+        assertThat(findTakeoverFailure(false)).isEmpty();
         assertThat(verifyArchive(true).getFirst().problems()).isEmpty();
         List<String> objectNames = listObjects("");
 
@@ -385,26 +371,26 @@ class ArchiveTest {
 
         assertThat(store.decryptRecords()).containsOnlyKeys(listMessageIds(elements));
         assertThat(cluster.machines.sumMetric("archive_failing")).isEqualTo(3);
-        assertThat(findVerificationFailure(true)).get().asString().contains("another copy of this cluster");
+        assertThat(findVerificationFailure()).get().asString().contains("may belong to another copy");
         assertThat(listObjects("")).isEqualTo(objectNames);
     }
 
     @Test
-    void aRestoredClusterTakesOverAStoreWhoseMarkerWasDeleted() {
+    void aRestoredClusterTakesOverTheStoreOnCommand() {
         List<Element> elements = sendRequests("a", 2, 1000);
         awaitArchived(elements);
         restartAsCopies();
         assertThat(listMarkers()).hasSize(1);
         String originalMarker = listMarkers().getFirst();
-        store.removeBlob(originalMarker);
-        assertThat(findVerificationFailure(false)).get().asString().contains("copies of data directories");
 
-        assertThat(findVerificationFailure(true)).isEmpty();
+        assertThat(findVerificationFailure()).get().asString().contains("copies of data directories");
+
+        assertThat(findTakeoverFailure(false)).isEmpty();
         cluster.releaseElements("a", elements.subList(0, 1));
         cluster.simulation.advanceTime(ERASURE_PERIOD);
 
         assertThat(store.decryptRecords()).containsOnlyKeys(listMessageIds(elements.subList(1, 2)));
-        assertThat(listMarkers()).singleElement().isNotEqualTo(originalMarker);
+        assertThat(listMarkers()).isNotEmpty().doesNotContain(originalMarker);
         assertThat(cluster.machines.sumMetric("archive_failing")).isZero();
     }
 
@@ -417,16 +403,7 @@ class ArchiveTest {
         CatalogRow oldRow = readCatalogRow(key);
         cluster.releaseElements("a", elements.subList(0, 1));
         cluster.simulation.advanceTime(ERASURE_PERIOD);
-        CatalogUpdate rollback = CatalogUpdate.newBuilder()
-                .setKey(key)
-                .setExpectedValue(readCatalogRow(key).getValue())
-                .setNewValue(oldRow.getValue())
-                .build();
-
-        assertThat(cluster.runCall(node -> node.getKeyedClient().updateCatalogRow(rollback))
-                        .getValue())
-                .isEqualTo(oldRow.getValue())
-                .isNotEqualTo(rollback.getExpectedValue());
+        rollBackRow(key, oldRow.getValue());
 
         cluster.assertReadable(elements.subList(1, 3));
         cluster.simulation.advanceTime(ERASURE_PERIOD);
@@ -456,119 +433,5 @@ class ArchiveTest {
         assertThat(verifyArchive(false))
                 .extracting(Archive.Verification::recordCount)
                 .containsExactly(BlockId.SEQUENCE_COUNT - 1, 101);
-    }
-
-    private void restartAsCopies() {
-        cluster.machines.listMachines().forEach(SimulatedMachine::kill);
-        cluster.machines.startNodes();
-        cluster.initialMap
-                .nodes()
-                .keySet()
-                .forEach(nodeId ->
-                        cluster.machines.getNode(nodeId).getKeyedClient().setCopyEpochMicros(1 + nodeId));
-        cluster.awaitReady();
-    }
-
-    private Optional<Throwable> findVerificationFailure(boolean isRepair) {
-        return cluster.findFailure(node -> node.findArchive().orElseThrow().startVerification(isRepair));
-    }
-
-    private List<String> listMarkers() {
-        return listObjects("").stream().filter(name -> name.contains("/store-")).toList();
-    }
-
-    private List<Integer> listHolderIds(Element element) {
-        MessageId messageId = MessageId.fromReference(element.reference());
-        return cluster.initialMap.nodes().keySet().stream()
-                .filter(nodeId -> !cluster.simulation
-                        .awaitResult(
-                                cluster.startCall(nodeId, node -> node.getLog().findLocalCopies(messageId)))
-                        .isEmpty())
-                .toList();
-    }
-
-    private CatalogRow readCatalogRow(String key) {
-        return cluster.runCall(node -> node.getKeyedClient().readCatalogRow(key, false, Duration.ofSeconds(5)));
-    }
-
-    /** Returns all elements of {@code key}. */
-    private List<Element> sendRequests(String key, int requestCount, int sizeBytes) {
-        int elementCount = cluster.queryKey(key).elements().size() + requestCount;
-        cluster.sendRequests(0, List.of(key), requestCount, sizeBytes);
-        return cluster.awaitElements(key, elementCount);
-    }
-
-    private static List<MessageId> listMessageIds(List<Element> elements) {
-        return elements.stream()
-                .map(element -> MessageId.fromReference(element.reference()))
-                .toList();
-    }
-
-    private void awaitArchived(List<Element> elements) {
-        cluster.waitUntil(() -> store.decryptRecords().keySet().containsAll(listMessageIds(elements)));
-        // An index is in the store before it is committed.
-        cluster.simulation.advanceTime(MIN_AGE);
-    }
-
-    /** Cuts the power of node 0, which archives its own stream, before that request for an object of a block. */
-    private AtomicBoolean crashBeforeBlockRequest(int requestNumber) {
-        AtomicInteger remainingCount = new AtomicInteger(requestNumber);
-        AtomicBoolean hasCrashed = new AtomicBoolean();
-        store.setRequestListener(name -> {
-            if (name.chars().filter(character -> character == '/').count() == 4
-                    && remainingCount.decrementAndGet() == 0) {
-                hasCrashed.set(true);
-                cluster.machines.getMachine(0).cutPower();
-                cluster.simulation.schedule(Duration.ofSeconds(1), cluster.machines.getMachine(0)::start);
-                throw new IllegalStateException("the process has ended");
-            }
-        });
-        return hasCrashed;
-    }
-
-    private void destroyNodeCopies() {
-        for (SimulatedMachine<?> machine : cluster.machines.listMachines()) {
-            machine.kill();
-            machine.getDisk().listFiles("log").forEach(name -> machine.getDisk().destroyFile("log/" + name));
-        }
-        cluster.machines.startNodes();
-        cluster.awaitReady();
-    }
-
-    /** A second call for a damaged object restores it. */
-    private void damageObject(String name, boolean isMissing) {
-        if (isMissing) {
-            store.removeBlob(name);
-        } else {
-            Objects.requireNonNull(store.getContents().get(name))[100] ^= 1;
-        }
-    }
-
-    private Throwable findReadFailure(Element element) {
-        return cluster.findFailure(node -> LogCluster.readBody(node, element)).orElseThrow();
-    }
-
-    private List<String> listObjects(String suffix) {
-        return store.getContents().keySet().stream()
-                .filter(name -> name.endsWith(suffix))
-                .toList();
-    }
-
-    private int countPacks() {
-        return listObjects(".pack").size();
-    }
-
-    /** Returns the result of each block of node 0. */
-    private List<Archive.Verification> verifyArchive(boolean isRepair) {
-        return cluster.runCall(node -> node.findArchive().orElseThrow().listBlocks(0)).stream()
-                .map(block ->
-                        cluster.runCall(node -> node.findArchive().orElseThrow().verifyBlock(block, isRepair)))
-                .toList();
-    }
-
-    private void restartMachine(SimulatedMachine<?> machine) {
-        machine.kill();
-        machine.start();
-        cluster.awaitReady();
     }
 }

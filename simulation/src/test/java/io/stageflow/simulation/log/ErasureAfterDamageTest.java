@@ -42,6 +42,22 @@ class ErasureAfterDamageTest {
     }
 
     @Test
+    void aCompactionRoundThatWaitedForAStalledDiskDoesNotDelayErasure() {
+        Duration erasurePeriod = Duration.ofSeconds(30);
+        cluster.machines.listMachines().forEach(machine -> machine.setErasurePeriod(erasurePeriod));
+        cluster.machines.startNodes();
+        cluster.awaitReady();
+        cluster.machines.getMachine(2).setDiskStalled(true);
+        cluster.simulation.advanceTime(erasurePeriod);
+        cluster.machines.getMachine(2).setDiskStalled(false);
+
+        cluster.releaseElements("a", elements.subList(1, 2));
+        cluster.simulation.advanceTime(erasurePeriod);
+
+        assertThat(cluster.hasBodyBytes(2, elements.get(1).requestId())).isFalse();
+    }
+
+    @Test
     void repairOfAReclaimedRecordKeepsItsPendingChunks() {
         RecordLocation location =
                 RecordLocation.decode(elements.getFirst().reference().encoded());

@@ -5,10 +5,13 @@ import io.stageflow.cluster.archive.proto.IndexTrailer;
 import io.stageflow.cluster.archive.proto.RecordSummary;
 import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.store.Releases;
+import io.stageflow.core.util.SequenceSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -141,10 +145,14 @@ public final class BlockIndex {
         }
     }
 
-    /** Erases the record once all its keys have released it. Has no effect unless the record is stored. */
+    /** Erases the record once all its keys have released it. A record that is not stored ignores single keys. */
     public void addReleases(long sequence, RecordReleases releases) {
         Entry entry = entries.get(sequence);
         if (entry == null) {
+            if (releases.getIsReleased() && getSlot(sequence) != Slot.Empty.ERASED) {
+                eraseRecord(sequence);
+                releasedChunks.addAll(releases.getPendingChunksList());
+            }
             return;
         }
         RecordSummary summary = entry.summary();
@@ -172,16 +180,52 @@ public final class BlockIndex {
         }
     }
 
-    /** Adds the erasures and releases of {@code other}, and those missing records whose pack {@code isUsable}. */
-    public void mergeIndex(BlockIndex other, Predicate<ObjectName.Pack> isUsable) {
-        other.erasedSlots.stream().forEach(slotIndex -> eraseRecord(block.getStartSequence() + slotIndex));
+    /** Forgets a stored record without erasing it. */
+    public void removeRecord(long sequence) {
+        isChanged |= entries.remove(sequence) != null;
+    }
+
+    /**
+     * Adds the missing records of {@code other} whose pack {@code isUsable}, and its erasures and releases. It leaves
+     * those out for the records that {@code isOnNodes}, whose holders know better: after a restore of old disks, keys
+     * refer to them again.
+     */
+    public void mergeIndex(BlockIndex other, Predicate<ObjectName.Pack> isUsable, LongPredicate isOnNodes) {
+        other.erasedSlots.stream()
+                .mapToLong(slotIndex -> block.getStartSequence() + slotIndex)
+                .filter(isOnNodes.negate())
+                .forEach(this::eraseRecord);
         other.entries.forEach((sequence, entry) -> {
+            RecordSummary summary = isOnNodes.test(sequence)
+                    ? entry.summary().toBuilder().clearReleases().build()
+                    : entry.summary();
             if (entries.containsKey(sequence)) {
-                addReleases(sequence, entry.summary().getReleases());
+                addReleases(sequence, summary.getReleases());
             } else if (isUsable.test(entry.slot().pack())) {
-                addEntries(List.of(entry), other.getPackSizeBytes(entry.slot().pack()));
+                addEntries(
+                        List.of(new Entry(entry.slot(), summary)),
+                        other.getPackSizeBytes(entry.slot().pack()));
             }
         });
+    }
+
+    /** Returns the stored records in sequence order. */
+    public Collection<Entry> listEntries() {
+        return Collections.unmodifiableCollection(entries.values());
+    }
+
+    public SequenceSet listErasedSequences() {
+        SequenceSet sequences = new SequenceSet();
+        erasedSlots.stream().forEach(slotIndex -> sequences.add(block.getStartSequence() + slotIndex));
+        return sequences;
+    }
+
+    /** Returns the stored and the erased sequences. */
+    public SequenceSet listSequences() {
+        SequenceSet sequences = new SequenceSet();
+        entries.keySet().forEach(sequences::add);
+        sequences.addAll(listErasedSequences());
+        return sequences;
     }
 
     private int getSlotIndex(long sequence) {

@@ -2,7 +2,7 @@
  * The objects of the archive. A block is 16,384 sequences of one stream. Integers are big-endian.
  *
  * <pre>{@code
- * CREATION_ID/store-NONCE                                           identifies the store; see StoreIdentity
+ * CREATION_ID/owner/NUMBER-NONCE                                    the marker; see StoreOwnership
  * CREATION_ID/NODE/EPOCH/BLOCK/GENERATION-NONCE.pack                magic(4) version(4) ciphertext* crc32c(4)
  * CREATION_ID/NODE/EPOCH/BLOCK/GENERATION-NONCE-SLOT_COUNT.index    magic(4) version(4) slot* IndexTrailer crc32c(4)
  *

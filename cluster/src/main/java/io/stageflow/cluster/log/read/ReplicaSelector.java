@@ -5,6 +5,7 @@ import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.ReadResult;
 import io.stageflow.cluster.log.ReadResult.Absence;
+import io.stageflow.cluster.log.RecordArchivedException;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.RecordLostException;
@@ -76,6 +77,8 @@ public final class ReplicaSelector {
             switch (result) {
                 case ReadResult.Intact(byte[] bytes) -> record.complete(bytes);
                 case Absence.MISSING -> {}
+                case Absence.ARCHIVED ->
+                    record.completeExceptionally(new RecordArchivedException(location.messageId()));
                 case Absence.RECLAIMED -> isReclaimed = true;
                 case Absence.DISCARDED -> isDiscarded = true;
                 case Absence.UNREADABLE ->
@@ -135,7 +138,9 @@ public final class ReplicaSelector {
             return CompletableFuture.failedFuture(
                     new UnavailableException("this node's map lacks copysetId=" + location.copysetId()));
         }
-        return startRead(location, prefixBytes, priority).record;
+        return context.streams().isEvicted(location.messageId())
+                ? CompletableFuture.failedFuture(new RecordArchivedException(location.messageId()))
+                : startRead(location, prefixBytes, priority).record;
     }
 
     /** Returns the holders that have a lasting read error at {@code location}, unless another has an intact copy. */
@@ -144,6 +149,7 @@ public final class ReplicaSelector {
         return read.record
                 .thenApply(_ -> List.<Integer>of())
                 .exceptionallyCompose(failure -> BodyUnreadableException.isUnreadableOrLost(failure)
+                                || Futures.unwrapFailure(failure) instanceof RecordArchivedException
                         ? CompletableFuture.completedFuture(
                                 BodyUnreadableException.isUnreadable(failure) ? read.unreadableNodeIds : List.of())
                         : CompletableFuture.failedFuture(failure));

@@ -7,6 +7,7 @@ import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogIndex;
 import io.stageflow.cluster.log.store.LogReplica;
+import io.stageflow.cluster.log.store.SegmentInspector;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
@@ -31,6 +32,7 @@ public final class LogCompactor {
     /** A round is followed by a pause of this many times its duration, unless the disk is full. */
     private static final int PAUSE_FACTOR = 4;
 
+    private static final int PAUSES_PER_ERASURE_PERIOD = 6;
     private static final int COPY_STEP_BATCH_COUNT = 16;
 
     private final LogContext context;
@@ -66,7 +68,7 @@ public final class LogCompactor {
         long startNanos = context.getNanoTime();
         Runnable scheduleRound = () -> context.schedule(
                 ROUND_INTERVAL.toNanos()
-                        + (context.store().isFull() ? 0 : PAUSE_FACTOR * (context.getNanoTime() - startNanos)),
+                        + (context.store().isFull() ? 0 : computePauseNanos(context.getNanoTime() - startNanos)),
                 this::runRound);
         Futures.handleResult(
                 context.environment(),
@@ -78,12 +80,20 @@ public final class LogCompactor {
                                 context.environment(),
                                 pairs.stream().filter(this::isFormerPair).toList(),
                                 this::dropPair))
-                        .thenCompose(_ -> context.store().selectSparseSegments())
+                        .thenCompose(_ -> context.store()
+                                .selectSparseSegments(context.getMap().hasArchive()))
                         .thenCompose(this::compactUnlessRetained)
                         .thenCompose(_ -> eraser.runStep())
                         .thenCompose(_ -> deleteSegmentsIfUnused()),
                 _ -> scheduleRound.run(),
                 _ -> scheduleRound.run());
+    }
+
+    /** A round that has waited for a stalled disk or for silent members must not delay erasure beyond its period. */
+    private long computePauseNanos(long roundNanos) {
+        return Math.min(
+                PAUSE_FACTOR * roundNanos,
+                context.environment().getErasurePeriod().toNanos() / PAUSES_PER_ERASURE_PERIOD);
     }
 
     /** A member that misses a recovered batch here gets it in its next repair pass. */
@@ -139,9 +149,7 @@ public final class LogCompactor {
                 .thenCompose(_ -> Futures.runSequentially(
                         context.environment(),
                         List.copyOf(segmentIds),
-                        segmentId -> context.store()
-                                .inspector
-                                .visitBatches(segmentId, page -> moveBatches(page, segmentIds))))
+                        segmentId -> moveSegment(segmentId, segmentIds)))
                 .thenCompose(_ -> context.store().inspector.hasIndexedBatches(List.copyOf(segmentIds)))
                 .thenCompose(hasHiddenBatches -> hasHiddenBatches
                         ? visitPages(
@@ -152,6 +160,17 @@ public final class LogCompactor {
                 .thenCompose(_ -> context.streams().rewriteStreams())
                 .thenCompose(_ -> context.store().deleteSegments(segmentIds))
                 .thenAccept(sizeBytes -> deletedBytes += sizeBytes);
+    }
+
+    /** Most segments of a cluster with an archive are empty by now, and need no reading. */
+    private CompletableFuture<Boolean> moveSegment(long segmentId, Set<Long> segmentIds) {
+        SegmentInspector inspector = context.store().inspector;
+        return (context.getMap().hasArchive()
+                        ? inspector.hasIndexedBatches(List.of(segmentId))
+                        : CompletableFuture.completedFuture(true))
+                .thenCompose(hasBatches -> hasBatches
+                        ? inspector.visitBatches(segmentId, page -> moveBatches(page, segmentIds))
+                        : CompletableFuture.completedFuture(false));
     }
 
     private CompletableFuture<Void> moveBatches(List<IndexedBatch> batches, Set<Long> segmentIds) {

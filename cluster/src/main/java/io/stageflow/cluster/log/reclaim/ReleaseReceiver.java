@@ -174,7 +174,8 @@ public final class ReleaseReceiver {
 
     private CompletableFuture<Boolean> releaseChunks(RecordLocation location, List<ByteString> chunks) {
         return Futures.collectResults(chunks.stream()
-                        .map(chunk -> sender.sendRelease(RecordLocation.decode(chunk.toByteArray()), Releases.RELEASED))
+                        .map(chunk ->
+                                sender.releaseRecord(RecordLocation.decode(chunk.toByteArray()), Releases.RELEASED))
                         .toList())
                 .thenCompose(results -> results.contains(false)
                         ? CompletableFuture.completedFuture(false)

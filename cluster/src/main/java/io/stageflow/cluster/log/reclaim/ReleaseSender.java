@@ -31,7 +31,9 @@ public final class ReleaseSender {
     /** The interval between the attempts of a discard doubles this many times, unless a member returns. */
     private static final int MAX_DISCARD_BACKOFF_COUNT = 12;
 
-    private record Discard(RecordLocation location, int attemptCount, long dueNanos, int suspectedCount) {}
+    /** {@code isOrphan} says that no record will list any copy of this chunk. */
+    private record Discard(
+            RecordLocation location, boolean isOrphan, int attemptCount, long dueNanos, int suspectedCount) {}
 
     private record PendingRelease(ReleaseEntry entry, long mapEpoch, CompletableFuture<Confirmation> confirmation) {}
 
@@ -76,6 +78,17 @@ public final class ReleaseSender {
         return Futures.collectResults(confirmations).thenApply(ReleaseSender::isConfirmed);
     }
 
+    /** Like {@link #sendRelease}, but the archive must store the release too. */
+    public CompletableFuture<Boolean> releaseRecord(RecordLocation location, RecordReleases releases) {
+        return context.archiveTier().forwardRelease(location.messageId(), releases, sendRelease(location, releases));
+    }
+
+    /** Makes one attempt to discard a chunk that no record lists, at {@code location} and in the archive. */
+    private CompletableFuture<Boolean> sendOrphanDiscard(RecordLocation location) {
+        return context.archiveTier()
+                .forwardRelease(location.messageId(), Releases.RELEASED, sendRelease(location, Releases.DISCARDED));
+    }
+
     /** As for an append, a member that restarted between the two responses may have lost the release (I11). */
     private static boolean isConfirmed(List<Confirmation> members) {
         return members.stream().allMatch(Confirmation::isStored)
@@ -87,13 +100,22 @@ public final class ReleaseSender {
     }
 
     /** Discards a copy to which nothing can come to refer. Retries for as long as this process lives. */
-    public void discardCopy(RecordLocation location) {
+    private void discardCopy(RecordLocation location) {
+        addDiscard(location, /* isOrphan= */ false);
+    }
+
+    /** Like {@link #discardCopy}, for a chunk of an aborted upload. */
+    public void discardChunk(RecordLocation location) {
+        addDiscard(location, /* isOrphan= */ true);
+    }
+
+    private void addDiscard(RecordLocation location, boolean isOrphan) {
         if (pendingDiscardCount == MAX_PENDING_DISCARD_COUNT) {
             droppedDiscardCount++;
             return;
         }
         pendingDiscardCount++;
-        queueDiscard(new Discard(location, 0, context.getNanoTime(), 0));
+        queueDiscard(new Discard(location, isOrphan, 0, context.getNanoTime(), 0));
     }
 
     private void queueDiscard(Discard discard) {
@@ -152,18 +174,20 @@ public final class ReleaseSender {
             int suspectedCount = countSuspectedMembers(location);
             boolean hasMemberReturned = suspectedCount < discard.suspectedCount();
             if (!hasMemberReturned && context.getNanoTime() - discard.dueNanos() < 0) {
-                queueDiscard(new Discard(location, discard.attemptCount(), discard.dueNanos(), suspectedCount));
+                queueDiscard(new Discard(
+                        location, discard.isOrphan(), discard.attemptCount(), discard.dueNanos(), suspectedCount));
                 continue;
             }
             int attemptCount = hasMemberReturned ? 0 : discard.attemptCount();
             Discard retry = new Discard(
                     location,
+                    discard.isOrphan(),
                     Math.min(attemptCount + 1, MAX_DISCARD_BACKOFF_COUNT),
                     context.getNanoTime() + (DISCARD_INTERVAL.toNanos() << attemptCount),
                     suspectedCount);
             Futures.handleResult(
                     context.environment(),
-                    sendRelease(location, Releases.DISCARDED),
+                    discard.isOrphan() ? sendOrphanDiscard(location) : sendRelease(location, Releases.DISCARDED),
                     isStored -> {
                         if (isStored) {
                             pendingDiscardCount--;

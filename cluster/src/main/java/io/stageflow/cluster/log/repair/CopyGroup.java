@@ -1,13 +1,18 @@
 package io.stageflow.cluster.log.repair;
 
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordArchive;
+import io.stageflow.cluster.log.RecordArchivedException;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.RecordHeader;
 import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.read.CopyFinder;
+import io.stageflow.cluster.log.store.ArchiveTier;
 import io.stageflow.cluster.log.store.Releases;
+import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.scheduler.Priority;
 import java.util.LinkedHashSet;
@@ -15,7 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The copies of one record on all pairs, as their batch headers describe them. */
 public final class CopyGroup {
@@ -23,7 +28,7 @@ public final class CopyGroup {
     public final boolean hasInput;
 
     private final Set<RecordLocation> liveLocations = new LinkedHashSet<>();
-    private List<RecordLocation> discardedLocations = List.of();
+    private @Nullable RecordHeader archivedHeader;
     private int sizeBytes;
     private RecordReleases releases = RecordReleases.getDefaultInstance();
 
@@ -36,9 +41,6 @@ public final class CopyGroup {
         if (!Releases.isDead(batch, index)) {
             liveLocations.add(location);
             sizeBytes = Math.max(sizeBytes, batch.getRecordSizes(index));
-        } else if (Releases.isOnlyDiscarded(batch, index)) {
-            discardedLocations = Stream.concat(discardedLocations.stream(), Stream.of(location))
-                    .toList();
         }
         if (batch.containsReleases(index)) {
             // A discard concerns one location.
@@ -48,6 +50,10 @@ public final class CopyGroup {
                             .clearIsDiscarded()
                             .build());
         }
+    }
+
+    void addArchivedCopy(RecordArchive.Summary summary) {
+        archivedHeader = summary.header();
     }
 
     /** Returns what the keys have released, at any location. */
@@ -64,12 +70,8 @@ public final class CopyGroup {
         return sizeBytes;
     }
 
-    public boolean isDiscardedAt(RecordLocation location) {
-        return discardedLocations.contains(location);
-    }
-
     public boolean isLive() {
-        return !releases.getIsReleased() && !liveLocations.isEmpty();
+        return !releases.getIsReleased() && (!liveLocations.isEmpty() || archivedHeader != null);
     }
 
     /** Whether a live copy may lack some of the releases. */
@@ -79,18 +81,32 @@ public final class CopyGroup {
     }
 
     /** Returns nothing if no live copy is readable. Only {@code BodyReader.WHOLE_BODY} gives the keys. */
-    CompletableFuture<Optional<RecordHeader>> readHeader(CopyFinder copyFinder, int prefixBytes) {
-        return readRecord(copyFinder, prefixBytes).thenApply(record -> record.map(RecordCodec::decodeHeader));
+    CompletableFuture<Optional<RecordHeader>> readHeader(
+            CopyFinder copyFinder, ArchiveTier archiveTier, int prefixBytes) {
+        if (archivedHeader != null || liveLocations.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.ofNullable(archivedHeader));
+        }
+        return ignoreUnreadable(archiveTier.recoverRead(messageId, readLiveCopy(copyFinder, prefixBytes)))
+                .thenApply(record -> record.map(RecordCodec::decodeHeader));
     }
 
-    CompletableFuture<Optional<byte[]>> readRecord(CopyFinder copyFinder, int prefixBytes) {
-        if (liveLocations.isEmpty()) {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
+    /** Returns nothing if no node has a readable copy. */
+    CompletableFuture<Optional<byte[]>> readRecord(CopyFinder copyFinder) {
+        return liveLocations.isEmpty()
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : ignoreUnreadable(readLiveCopy(copyFinder, BodyReader.WHOLE_BODY));
+    }
+
+    private CompletableFuture<byte[]> readLiveCopy(CopyFinder copyFinder, int prefixBytes) {
         return copyFinder
                 .readAnyCopy(listLiveLocations(), prefixBytes, Priority.REPAIR)
-                .thenApply(copy -> Optional.of(copy.record()))
+                .thenApply(CopyFinder.Copy::record);
+    }
+
+    private static CompletableFuture<Optional<byte[]>> ignoreUnreadable(CompletableFuture<byte[]> record) {
+        return record.thenApply(Optional::of)
                 .exceptionallyCompose(failure -> BodyUnreadableException.isUnreadableOrLost(failure)
+                                || Futures.unwrapFailure(failure) instanceof RecordArchivedException
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure));
     }

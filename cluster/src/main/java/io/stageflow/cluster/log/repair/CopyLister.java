@@ -1,10 +1,14 @@
 package io.stageflow.cluster.log.repair;
 
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.cluster.log.read.CopyFinder;
 import io.stageflow.cluster.log.store.LogContext;
-import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +26,17 @@ import org.jspecify.annotations.Nullable;
 public final class CopyLister {
     private static final int WINDOW_SEQUENCE_COUNT = 4096;
 
-    /** The stored records of a range, in sequence order. */
-    public record Listing(List<CopyGroup> records, boolean hasLaterRecords) {}
+    /** Bounds a stream's state. Beyond it, records that would add a range stay on the nodes. */
+    private static final int MAX_EVICTED_RANGE_COUNT = 4096;
+
+    /**
+     * The stored records of a range, in sequence order.
+     *
+     * @param evicted the sequences of the range that some node knows to be evicted
+     * @param mayLackCopies whether a lost pair or a read error may hide a live copy
+     */
+    public record Listing(
+            List<CopyGroup> records, boolean hasLaterRecords, SequenceSet evicted, boolean mayLackCopies) {}
 
     private final LogContext context;
     private final LogInventory inventory;
@@ -58,22 +71,29 @@ public final class CopyLister {
         return ends;
     }
 
-    /** Whether both holders of some of the writer's records may have been declared lost. */
-    public boolean hasLostPair(int writerNodeId) {
-        return streamStreamsOf(writerNodeId).anyMatch(stream -> stream.hasLostPair);
+    /** Whether any node has deleted a record because the archive had it. */
+    public boolean hasEvictedRecords() {
+        return streams.values().stream().anyMatch(stream -> !stream.evicted.isEmpty());
+    }
+
+    /** Whether a checkpoint says that every partition has applied the record. */
+    public boolean isFinished(MessageId messageId) {
+        StoredStream stream = streams.get(messageId.streamId());
+        return stream != null && stream.isFinished(messageId.sequence());
     }
 
     /** Lists {@code [startSequence, endSequence)}. Calls must not overlap. */
     public CompletableFuture<Listing> listCopies(StreamId streamId, long startSequence, long endSequence) {
         StoredStream stream = streams.get(streamId);
         if (stream == null) {
-            return CompletableFuture.completedFuture(new Listing(List.of(), false));
+            return CompletableFuture.completedFuture(new Listing(List.of(), false, new SequenceSet(), true));
         }
         if (located == null) {
             located = inventory.locateStreams(List.copyOf(streams.values()));
         }
         List<CopyGroup> records = new ArrayList<>();
         AtomicBoolean hasLaterRecords = new AtomicBoolean();
+        AtomicBoolean mayLackCopies = new AtomicBoolean(stream.hasLostPair);
         stream.nextSequence = startSequence;
         return located.thenCompose(_ -> Futures.repeatWhileTrue(
                         context.environment(),
@@ -84,14 +104,57 @@ public final class CopyLister {
                                     records.addAll(window.records());
                                     stream.nextSequence = window.endSequence();
                                     hasLaterRecords.set(!window.isLast());
+                                    mayLackCopies.compareAndSet(false, window.hasIndexGap());
                                     return !window.isLast() && window.endSequence() < endSequence;
                                 })))
-                .thenApply(_ -> new Listing(records, hasLaterRecords.get()));
+                .thenApply(_ -> new Listing(
+                        records,
+                        hasLaterRecords.get()
+                                || (!stream.evicted.isEmpty()
+                                        && stream.evicted.listRanges().getLast().end() > endSequence),
+                        SequenceSets.computeIntersection(
+                                stream.evicted, SequenceSets.createRange(startSequence, endSequence)),
+                        mayLackCopies.get()));
+    }
+
+    /**
+     * Makes the nodes delete their copies of {@code sequences}, which a committed index has stored or erased. Follows
+     * {@link #listCopies}. A node that misses the request gets the sequences with the next one, or from a partner.
+     */
+    public CompletableFuture<?> evictRecords(StreamId streamId, SequenceSet sequences) {
+        StoredStream stream = streams.get(streamId);
+        if (stream == null || stream.copysetIds.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        SequenceSet evicted = stream.evicted.copy();
+        evicted.addAll(sequences);
+        if (evicted.getRangeCount() <= Math.max(MAX_EVICTED_RANGE_COUNT, stream.evicted.getRangeCount())) {
+            stream.evicted.addAll(sequences);
+        }
+        StreamState state = StreamState.newBuilder()
+                .setNodeId(streamId.nodeId())
+                .setEpoch(streamId.epoch())
+                .addAllCopysetIds(stream.copysetIds)
+                .addAllCheckpointDeltas(stream.finished.toDeltas())
+                .setIsClosed(stream.isClosed)
+                .setHasLostPair(stream.hasLostPair)
+                .addAllEvictedDeltas(stream.evicted.toDeltas())
+                .build();
+        List<Integer> nodeIds = Stream.concat(
+                        stream.holderNodeIds.stream(),
+                        context.getMap().copysets().stream()
+                                .filter(copyset -> stream.copysetIds.contains(copyset.copysetId()))
+                                .flatMap(copyset -> copyset.nodeIds().stream()))
+                .distinct()
+                .filter(nodeId ->
+                        !context.isLost(nodeId) && !context.membership().isSuspected(nodeId))
+                .toList();
+        return context.rpc().callAll(nodeIds, LogMethods.EVICT, state, LogMethods.TIMEOUT, _ -> false);
     }
 
     /** Reads a record at the lowest priority. Returns nothing if no live copy is readable. */
     public CompletableFuture<Optional<byte[]>> readRecord(CopyGroup record) {
-        return record.readRecord(copyFinder, BodyReader.WHOLE_BODY);
+        return record.readRecord(copyFinder);
     }
 
     private Stream<StoredStream> streamStreamsOf(int writerNodeId) {

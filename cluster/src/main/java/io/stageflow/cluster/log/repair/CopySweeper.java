@@ -131,7 +131,7 @@ public final class CopySweeper {
                         List.copyOf(remainingSweeps),
                         sweep -> Futures.repeatWhileTrue(environment, () -> sweepWindow(sweep))
                                 .thenCompose(_ -> sweep.orphans().endStream(sweep.stream().streamId))
-                                .thenRun(remainingSweeps::remove)))
+                                .thenRun(() -> remainingSweeps.remove().stream().archivedBlock = null)))
                 .thenRun(() -> marks.recordSweep(startMillis));
     }
 
@@ -152,19 +152,19 @@ public final class CopySweeper {
                                     .map(location -> releases.sendRelease(location, record.getReleases())))
                             .toList())
                     .thenCompose(_ -> Futures.runSequentially(environment, unfinishedRecords, this::releaseIfUnapplied))
-                    .thenCompose(_ -> sweep.orphans().addRecords(stream.streamId, window.records()))
+                    .thenCompose(_ -> sweep.orphans().addWindow(stream, window))
                     .thenCompose(_ -> {
                         stream.nextSequence = window.endSequence();
                         return Futures.awaitDelay(
                                 environment, Duration.ofNanos(PAUSE_FACTOR * (context.getNanoTime() - startNanos)));
                     })
-                    .thenApply(_ -> !window.isLast());
+                    .thenApply(_ -> !window.isLast() || sweep.orphans().needsLaterWindow(stream));
         });
     }
 
     private CompletableFuture<Void> releaseIfUnapplied(CopyGroup record) {
         BodyReference reference = record.listLiveLocations().getFirst().toReference();
-        return record.readHeader(copyFinder, BodyReader.WHOLE_BODY)
+        return record.readHeader(copyFinder, context.archiveTier(), BodyReader.WHOLE_BODY)
                 .thenCompose(header -> Futures.runSequentially(
                         environment,
                         header.orElse(RecordHeader.getDefaultInstance()).getKeysList(),

@@ -3,6 +3,7 @@ package io.stageflow.cluster.log.repair;
 import com.google.protobuf.MessageLite;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.StreamGaps;
 import io.stageflow.cluster.log.StreamId;
@@ -11,6 +12,7 @@ import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.InventoryRequest;
 import io.stageflow.cluster.log.proto.InventoryResponse;
 import io.stageflow.cluster.log.proto.StreamExchange;
+import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.cluster.log.proto.UnrelatedSequences;
 import io.stageflow.cluster.log.proto.WindowRequest;
 import io.stageflow.cluster.log.proto.WindowResponse;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -47,7 +50,7 @@ public final class LogInventory {
             List<StoredRecord> records, SequenceSet unrelated, SequenceSet missing, long endSequence, boolean isLast) {}
 
     /** All stored records in a range of sequences, in sequence order. */
-    record CopyWindow(List<CopyGroup> records, long endSequence, boolean isLast) {}
+    record CopyWindow(List<CopyGroup> records, long endSequence, boolean isLast, boolean hasIndexGap) {}
 
     private final LogContext context;
     private final CopyFinder copyFinder;
@@ -84,8 +87,17 @@ public final class LogInventory {
             long mapEpoch = context.getMap().epoch();
             return requestInventories(silentNodeIds).thenAccept(inventories -> {
                 Map<StreamId, List<Integer>> holders = new TreeMap<>();
+                Map<StreamId, StoredStream> streamsById =
+                        streams.stream().collect(Collectors.toMap(StoredStream::getStreamId, stream -> stream));
                 inventories.forEach((nodeId, inventory) -> {
                     checkMapEpoch(mapEpoch, inventory.getMapEpoch());
+                    // A node that has evicted its last batch of a stream is not asked for its windows.
+                    for (StreamState state : inventory.getOtherStreamsList()) {
+                        StoredStream stream = streamsById.get(new StreamId(state.getNodeId(), state.getEpoch()));
+                        if (stream != null) {
+                            stream.addEvicted(state.getEvictedDeltasList());
+                        }
+                    }
                     inventory
                             .getStoredStreamsList()
                             .forEach(state -> holders.computeIfAbsent(
@@ -136,6 +148,10 @@ public final class LogInventory {
                                                 new StreamId(state.getNodeId(), state.getEpoch()), StoredStream::new);
                                         stream.hasLostPair |= state.getHasLostPair();
                                         stream.isClosed |= state.getIsClosed();
+                                        stream.addEvicted(state.getEvictedDeltasList());
+                                        if (state.getCopysetIdsCount() > 0) {
+                                            stream.copysetIds = state.getCopysetIdsList();
+                                        }
                                         stream.listingNodeIds = listingNodeIds;
                                         stream.archivingNodeIds = archivingNodeIds;
                                         stream.finished.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
@@ -205,18 +221,61 @@ public final class LogInventory {
                                     response.getUnrelatedSequencesList().forEach(unrelated::add));
                     Map<Long, StoredRecord> windowRecords =
                             records.subMap(startSequence, Math.max(startSequence, listedEnd));
+                    boolean hasArchive = context.getMap().hasArchive();
+                    boolean isLast = isLastWindow(stream, endSequence, responses)
+                            && !(hasArchive && stream.mayHaveArchivedFrom(listedEnd));
+                    // The releases in a header end with the record's eviction, so the archive is asked even if one is
+                    // listed.
+                    SequenceSet unlisted = SequenceSets.computeDifference(stream.finished, storedOrCovered);
+                    unlisted.addAll(SequenceSets.computeDifference(stream.evicted, covered));
                     SequenceSet unneeded = covered.copy();
-                    unneeded.addAll(unrelated);
-
-                    boolean isLast = isLastWindow(stream, endSequence, responses);
-                    return removeCorruptSingleCopies(stream, windowRecords, unneeded)
-                            .thenApply(_ -> new Window(
-                                    listDeliverableRecords(stream, windowRecords, unneeded),
-                                    unrelated,
-                                    stream.findMissingSequences(startSequence, listedEnd, isLast, storedOrCovered),
-                                    listedEnd,
-                                    isLast));
+                    return ArchivedRecords.readRecords(
+                                    context,
+                                    stream,
+                                    SequenceSets.computeIntersection(
+                                            unlisted,
+                                            SequenceSets.createRange(startSequence, hasArchive ? listedEnd : 0)))
+                            .thenCompose(archived -> {
+                                storedOrCovered.addAll(archived.erased());
+                                archived.records().keySet().forEach(storedOrCovered::add);
+                                addArchivedRecords(stream, partitionId, archived, windowRecords, unrelated);
+                                unneeded.addAll(unrelated);
+                                unneeded.addAll(archived.erased());
+                                return removeCorruptSingleCopies(stream, windowRecords, unneeded);
+                            })
+                            .thenApply(_ -> {
+                                if (isLast) {
+                                    stream.archivedBlock = null;
+                                }
+                                return new Window(
+                                        listDeliverableRecords(stream, windowRecords, unneeded),
+                                        unrelated,
+                                        stream.findMissingSequences(startSequence, listedEnd, isLast, storedOrCovered),
+                                        listedEnd,
+                                        isLast);
+                            });
                 });
+    }
+
+    private void addArchivedRecords(
+            StoredStream stream,
+            int partitionId,
+            ArchivedRecords archived,
+            Map<Long, StoredRecord> records,
+            SequenceSet unrelated) {
+        archived.records().forEach((sequence, summary) -> {
+            if (summary.hasInput()
+                    && summary.header().getKeysList().stream()
+                            .anyMatch(key -> context.getMap().findPartitionId(key) == partitionId)) {
+                records.computeIfAbsent(
+                                sequence,
+                                _ -> new StoredRecord(
+                                        context, copyFinder, appender, new MessageId(stream.streamId, sequence)))
+                        .addArchivedCopy(summary.releases());
+            } else {
+                unrelated.add(sequence);
+            }
+        });
     }
 
     /**
@@ -247,7 +306,8 @@ public final class LogInventory {
                     return new CopyWindow(
                             List.copyOf(records.subMap(startSequence, listedEnd).values()),
                             listedEnd,
-                            isLastWindow(stream, endSequence, responses));
+                            isLastWindow(stream, endSequence, responses),
+                            responses.values().stream().anyMatch(WindowResponse::getHasIndexGap));
                 });
     }
 
@@ -261,6 +321,7 @@ public final class LogInventory {
                 .thenApply(responses -> {
                     checkMapEpoch(stream.mapEpoch, context.getMap().epoch());
                     responses.values().forEach(response -> checkMapEpoch(stream.mapEpoch, response.getMapEpoch()));
+                    responses.values().forEach(response -> stream.addEvicted(response.getEvictedDeltasList()));
                     return responses;
                 });
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordArchivedException;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.RecordLostException;
@@ -16,6 +17,7 @@ import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.read.CopyFinder;
 import io.stageflow.cluster.log.read.ReplicaSelector;
 import io.stageflow.cluster.log.reclaim.LogCompactor;
+import io.stageflow.cluster.log.reclaim.LogEvictor;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogStore;
 import io.stageflow.cluster.log.store.Releases;
@@ -110,6 +112,7 @@ public final class LogMaintenance {
     public void start() {
         updateCopysets(context.getMap());
         compactor.start();
+        new LogEvictor(context).start();
         context.schedule(SIZE_CHECK_INTERVAL.toNanos(), this::verifySizesRepeatedly);
         context.membership().addMapListener(this::updateCopysets);
         context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(RecordLocation.createPairKey(0, 0)));
@@ -371,7 +374,8 @@ public final class LogMaintenance {
                         : selector.readRecord(first.addToSequence(index), Priority.REPAIR)
                                 .exceptionallyCompose(failure -> {
                                     Throwable cause = Futures.unwrapFailure(failure);
-                                    boolean isDiscarded = cause instanceof RecordLostException lost && lost.isDiscarded;
+                                    boolean isDiscarded = cause instanceof RecordArchivedException
+                                            || (cause instanceof RecordLostException lost && lost.isDiscarded);
                                     if (!isDiscarded && !(cause instanceof BodyReclaimedException)) {
                                         int sizeBytes = batch.getRecordSizes(index);
                                         return lacksReadableCopy(cause)

@@ -10,10 +10,12 @@ import io.stageflow.cluster.log.reclaim.ReleaseSender;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.Releases;
 import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.util.SequenceSets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -32,6 +34,7 @@ final class OrphanChunks {
     private final List<StreamId> streamIds;
     private final Map<MessageId, CopyGroup> unlistedRecords = new LinkedHashMap<>();
     private boolean hasUnreadableRecord;
+    private boolean hasLostPair;
 
     /**
      * {@code streamIds} are all streams of some ended processes of one writer, in ascending order.
@@ -50,11 +53,50 @@ final class OrphanChunks {
         this.streamIds = streamIds;
     }
 
-    /** Takes the next records. After a failure, it takes the same ones again. */
-    CompletableFuture<Void> addRecords(StreamId streamId, List<CopyGroup> records) {
-        if (!streamIds.contains(streamId)) {
+    /** Takes the window at the cursor of {@code stream}. After a failure, it takes the same one again. */
+    CompletableFuture<Void> addWindow(StoredStream stream, LogInventory.CopyWindow window) {
+        if (!streamIds.contains(stream.streamId)) {
             return CompletableFuture.allOf();
         }
+        if (!context.getMap().hasArchive()) {
+            return addRecords(window.records());
+        }
+        hasLostPair |= stream.hasLostPair;
+        // A store that is down must not stop the rest of the sweep.
+        return Futures.recoverFromOperatingError(
+                ArchivedRecords.readRecords(
+                                context, stream, SequenceSets.createRange(stream.nextSequence, window.endSequence()))
+                        .thenCompose(archived -> addRecords(mergeRecords(stream, window.records(), archived)))
+                        .thenRun(() -> {
+                            if (window.hasIndexGap()) {
+                                removeListedChunks(Optional.empty());
+                            }
+                        }),
+                () -> removeListedChunks(Optional.empty()));
+    }
+
+    /** Whether the archive may have records beyond the cursor, which may list chunks. */
+    boolean needsLaterWindow(StoredStream stream) {
+        return context.getMap().hasArchive()
+                && streamIds.contains(stream.streamId)
+                && stream.mayHaveArchivedFrom(stream.nextSequence);
+    }
+
+    private static List<CopyGroup> mergeRecords(StoredStream stream, List<CopyGroup> listed, ArchivedRecords archived) {
+        Map<Long, CopyGroup> records = new TreeMap<>();
+        listed.forEach(record -> records.put(record.messageId.sequence(), record));
+        // After a restore, keys can refer to a copy on the nodes that the archive has erased.
+        records.keySet()
+                .removeIf(sequence -> archived.erased().contains(sequence) && stream.evicted.contains(sequence));
+        archived.records()
+                .forEach((sequence, summary) -> records.computeIfAbsent(
+                                sequence,
+                                _ -> new CopyGroup(new MessageId(stream.streamId, sequence), summary.hasInput()))
+                        .addArchivedCopy(summary));
+        return List.copyOf(records.values());
+    }
+
+    private CompletableFuture<Void> addRecords(List<CopyGroup> records) {
         return Futures.runSequentially(
                 context.environment(),
                 records.stream()
@@ -67,7 +109,7 @@ final class OrphanChunks {
                             .forEach(record -> unlistedRecords.put(record.messageId, record));
                     return Futures.awaitAll(step.stream()
                             .filter(record -> record.hasInput && !unlistedRecords.isEmpty())
-                            .map(record -> record.readHeader(copyFinder, /* prefixBytes= */ 0)
+                            .map(record -> record.readHeader(copyFinder, context.archiveTier(), /* prefixBytes= */ 0)
                                     .thenAccept(this::removeListedChunks))
                             .toList());
                 });
@@ -81,8 +123,7 @@ final class OrphanChunks {
         return Futures.runSequentially(
                         context.environment(), List.copyOf(unlistedRecords.values()), this::removeUnlessChunk)
                 .thenCompose(_ -> Futures.collectResults(unlistedRecords.values().stream()
-                        .flatMap(chunk -> chunk.listLiveLocations().stream())
-                        .map(location -> releases.sendRelease(location, Releases.DISCARDED))
+                        .map(this::discardOrphan)
                         .toList()))
                 .thenAccept(results -> {
                     if (!results.contains(false) && !hasUnreadableRecord) {
@@ -91,14 +132,26 @@ final class OrphanChunks {
                 });
     }
 
+    private CompletableFuture<Boolean> discardOrphan(CopyGroup chunk) {
+        CompletableFuture<Boolean> onNodes = Futures.collectResults(chunk.listLiveLocations().stream()
+                        .map(location -> releases.sendRelease(location, Releases.DISCARDED))
+                        .toList())
+                .thenApply(results -> !results.contains(false));
+        // With a lost pair, the archive may have an unfinished record that lists the chunk, beyond the last window.
+        return hasLostPair
+                ? onNodes
+                : context.archiveTier().forwardRelease(chunk.messageId, Releases.RELEASED, onNodes);
+    }
+
     /** A record with keys but no input is a body to which a command may refer. */
     private CompletableFuture<Void> removeUnlessChunk(CopyGroup record) {
-        return record.readHeader(copyFinder, BodyReader.WHOLE_BODY).thenAccept(header -> {
-            if (header.isEmpty() || header.get().getKeysCount() > 0) {
-                unlistedRecords.remove(record.messageId);
-                removeListedChunks(header);
-            }
-        });
+        return record.readHeader(copyFinder, context.archiveTier(), BodyReader.WHOLE_BODY)
+                .thenAccept(header -> {
+                    if (header.isEmpty() || header.get().getKeysCount() > 0) {
+                        unlistedRecords.remove(record.messageId);
+                        removeListedChunks(header);
+                    }
+                });
     }
 
     /** An unreadable record may list any earlier chunk, so those wait for the next sweep. */

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Copies the batches of an index range that another node has and this one lacks. Owned by the event loop. */
 final class RangeCopy {
@@ -240,6 +241,9 @@ final class RangeCopy {
         List<ReleaseEntry> missingReleases = new ArrayList<>();
         for (int index = 0; index < remoteBatches.size(); index++) {
             BatchHeader remote = remoteBatches.get(index);
+            if (isEvicted(remote)) {
+                continue;
+            }
             localBatches
                     .get(index)
                     .ifPresentOrElse(
@@ -247,6 +251,13 @@ final class RangeCopy {
                             () -> absentBatches.add(remote));
         }
         return context.store().appendReleases(missingReleases).thenApply(_ -> absentBatches);
+    }
+
+    private boolean isEvicted(BatchHeader batch) {
+        RecordLocation first = RecordLocation.getFirst(batch);
+        return IntStream.range(0, batch.getRecordSizesCount())
+                .allMatch(index ->
+                        context.streams().isEvicted(first.addToSequence(index).messageId()));
     }
 
     private CompletableFuture<Void> copyBatches() {

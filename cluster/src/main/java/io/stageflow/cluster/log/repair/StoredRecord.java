@@ -2,6 +2,7 @@ package io.stageflow.cluster.log.repair;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordArchivedException;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.log.RecordLocation;
@@ -32,6 +33,7 @@ public final class StoredRecord {
     private final long mapEpoch;
     private final Set<RecordLocation> locations = new LinkedHashSet<>();
     private final Set<String> releasedKeys = new HashSet<>();
+    private boolean isArchived;
     boolean isReleased;
     boolean hasCompletePair;
     long predecessorDistance = Long.MAX_VALUE;
@@ -50,6 +52,14 @@ public final class StoredRecord {
         predecessorDistance = Math.min(predecessorDistance, batch.getPredecessorDistances(index));
         releasedKeys.addAll(releases.getKeysList());
         isReleased |= releases.getIsReleased();
+    }
+
+    /** An archived record is finished, so it needs no predecessor. */
+    void addArchivedCopy(RecordReleases releases) {
+        isArchived = true;
+        hasCompletePair = true;
+        predecessorDistance = 0;
+        releasedKeys.addAll(releases.getKeysList());
     }
 
     public MessageId getMessageId() {
@@ -78,10 +88,19 @@ public final class StoredRecord {
     }
 
     private CompletableFuture<CopyFinder.Copy> readAnyCopy() {
-        return copyFinder.readAnyCopy(List.copyOf(locations), Priority.CATCH_UP).exceptionallyCompose(failure -> {
-            LogInventory.checkMapEpoch(mapEpoch, context.getMap().epoch());
-            return CompletableFuture.failedFuture(failure);
-        });
+        CompletableFuture<CopyFinder.Copy> onNodes = isArchived
+                ? CompletableFuture.failedFuture(new RecordArchivedException(messageId))
+                : copyFinder.readAnyCopy(List.copyOf(locations), Priority.CATCH_UP);
+        return context.archiveTier()
+                .recoverRead(messageId, onNodes.thenApply(CopyFinder.Copy::record))
+                // The archive ignores the pair of a reference.
+                .thenApply(record -> onNodes.isCompletedExceptionally()
+                        ? new CopyFinder.Copy(new RecordLocation(0, 0, /* isCopy= */ true, messageId), record)
+                        : onNodes.resultNow())
+                .exceptionallyCompose(failure -> {
+                    LogInventory.checkMapEpoch(mapEpoch, context.getMap().epoch());
+                    return CompletableFuture.failedFuture(failure);
+                });
     }
 
     private CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recoverFrom(

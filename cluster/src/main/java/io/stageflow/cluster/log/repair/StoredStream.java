@@ -1,11 +1,14 @@
 package io.stageflow.cluster.log.repair;
 
+import io.stageflow.cluster.log.RecordArchive;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A stream with stored records, and a cursor over them. */
 public final class StoredStream {
@@ -20,6 +23,14 @@ public final class StoredStream {
 
     /** Those that the writer knows to have no key in the replayed partition. */
     final SequenceSet unrelated = new SequenceSet();
+
+    /** Those that any node has reported as evicted, up to the last listing. */
+    final SequenceSet evicted = new SequenceSet();
+
+    List<Integer> copysetIds = List.of();
+
+    /** The block that the archive has returned last. */
+    RecordArchive.@Nullable Block archivedBlock;
 
     /** The records from here on were appended after the inventory began. */
     long endSequence = Long.MAX_VALUE;
@@ -46,6 +57,21 @@ public final class StoredStream {
         return candidateIds.stream()
                 .min(Comparator.comparingLong(listedId -> Integer.toUnsignedLong(listedId - writerNodeId)))
                 .equals(Optional.of(nodeId));
+    }
+
+    /** An evicted record is finished, or has no input. */
+    void addEvicted(List<Long> deltas) {
+        SequenceSet added = SequenceSet.fromDeltas(deltas);
+        evicted.addAll(added);
+        deliverable.addAll(added);
+    }
+
+    /** Whether the archive may have a record from {@code sequence} on, although no node lists one. */
+    boolean mayHaveArchivedFrom(long sequence) {
+        return sequence < endSequence
+                && Stream.of(evicted, finished)
+                        .anyMatch(set -> !set.isEmpty()
+                                && set.getRange(set.getRangeCount() - 1).end() > sequence);
     }
 
     /** Moves the cursor past {@code window}. */

@@ -41,6 +41,7 @@ import io.stageflow.cluster.log.repair.LogMaintenance;
 import io.stageflow.cluster.log.repair.MemberExclusions;
 import io.stageflow.cluster.log.repair.PairVerifier;
 import io.stageflow.cluster.log.repair.StreamScanner;
+import io.stageflow.cluster.log.store.ArchiveTier;
 import io.stageflow.cluster.log.store.ExclusionTable;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogIndex;
@@ -89,7 +90,6 @@ public final class ReplicatedLog implements MessageLog {
     private final ReleaseSender releases;
     private final PartitionActivity activity = new PartitionActivity();
     private @Nullable StreamWriter writer;
-    private @Nullable ArchiveTier archiveTier;
 
     /** See {@link MemberExclusions} for {@code isDemoted}. */
     public ReplicatedLog(
@@ -103,7 +103,8 @@ public final class ReplicatedLog implements MessageLog {
                 new StreamTable(store),
                 new PeerTable(),
                 new ExclusionTable(environment, store),
-                new UnreadableSources(environment.getNodeId()));
+                new UnreadableSources(environment.getNodeId()),
+                new ArchiveTier(membership));
         self = context.peers().getPeer(environment.getNodeId());
         self.incarnation = membership.getIncarnation();
         recordPush = new RecordPush(environment, membership);
@@ -145,9 +146,14 @@ public final class ReplicatedLog implements MessageLog {
         new CopySweeper(context, getInventory(), copyFinder, releases, unappliedReleaser).start();
     }
 
-    /** From now on, {@code archive} gets every release, and the reads that no node can answer. */
+    /** Once the map has an archive, {@code archive} gets every release, and the reads that no node can answer. */
     public void setArchive(RecordArchive archive) {
-        archiveTier = new ArchiveTier(archive);
+        context.archiveTier().setArchive(archive);
+    }
+
+    /** Whether this node knows that the nodes delete their copies of a record, because the archive has it. */
+    public boolean isEvicted(MessageId messageId) {
+        return context.streams().isEvicted(messageId);
     }
 
     /** Asks all nodes for their streams. */
@@ -289,19 +295,18 @@ public final class ReplicatedLog implements MessageLog {
     @Override
     public void discardChunks(List<BodyReference> chunks) {
         chunks.forEach(recentChunks::removeChunk);
-        chunks.forEach(chunk -> releases.discardCopy(RecordLocation.decode(chunk.encoded())));
+        chunks.forEach(chunk -> releases.discardChunk(RecordLocation.decode(chunk.encoded())));
     }
 
     @Override
     public CompletableFuture<Void> releaseBody(BodyReference reference, String key) {
         RecordLocation location = RecordLocation.decode(reference.encoded());
         RecordReleases release = BodyShares.createRelease(reference, key);
-        CompletableFuture<Void> stored = releases.sendRelease(location, release).thenAccept(isStored -> {
+        return releases.releaseRecord(location, release).thenAccept(isStored -> {
             if (!isStored) {
                 throw new UnavailableException("a replica has not stored the release of reference=" + reference);
             }
         });
-        return archiveTier == null ? stored : archiveTier.forwardRelease(location.messageId(), release, stored);
     }
 
     @Override
@@ -415,7 +420,7 @@ public final class ReplicatedLog implements MessageLog {
                             CompletableFuture<byte[]> record = copyFinder
                                     .readAnyCopy(List.of(location), prefixBytes, priority)
                                     .thenApply(CopyFinder.Copy::record);
-                            return archiveTier == null ? record : archiveTier.recoverRead(location.messageId(), record);
+                            return context.archiveTier().recoverRead(location.messageId(), record);
                         },
                         context.environment().getEventLoop())
                 .thenCompose(Function.identity());
@@ -437,7 +442,7 @@ public final class ReplicatedLog implements MessageLog {
                             .setSettledEpoch(last.streamId().epoch())
                             .setSettledSequence(last.sequence())
                             .addAllRepairedCopysetIds(repairedCopysetIds)
-                            .setHasArchive(archiveTier != null)
+                            .setHasArchive(context.archiveTier().hasStore())
                             .setMapEpoch(context.getMap().epoch())
                             .setIsDurable(last.streamId().equals(getCurrentStream()));
                     if (request.hasPartitionId()) {
@@ -446,8 +451,9 @@ public final class ReplicatedLog implements MessageLog {
                     }
                     // A replay must also report the streams of which no record is left.
                     context.streams()
-                            .listStreams(stream -> (stream.hasLostPair || !stream.checkpoint.isEmpty())
-                                    && !streamIds.contains(stream.streamId))
+                            .listStreams(stream ->
+                                    (stream.hasLostPair || !stream.checkpoint.isEmpty() || !stream.evicted.isEmpty())
+                                            && !streamIds.contains(stream.streamId))
                             .forEach(stream -> response.addOtherStreams(stream.encodeState()));
                     for (StreamId streamId : streamIds) {
                         KnownStream stream = context.streams().findStream(streamId);

@@ -29,7 +29,8 @@ public record LogContext(
         StreamTable streams,
         PeerTable peers,
         ExclusionTable exclusions,
-        UnreadableSources unreadableSources) {
+        UnreadableSources unreadableSources,
+        ArchiveTier archiveTier) {
     public int getNodeId() {
         return environment.getNodeId();
     }
@@ -53,10 +54,22 @@ public record LogContext(
                 .readRecords(locations, priority)
                 .thenCompose(results -> truncateRecords(
                         locations,
-                        results.stream().map(ReadResult::toAttachment).toList(),
+                        IntStream.range(0, results.size())
+                                .mapToObj(index -> explainAbsence(locations.get(index), results.get(index))
+                                        .toAttachment())
+                                .toList(),
                         prefixSizes,
                         priority))
                 .thenApply(records -> new Packet<>(response, records));
+    }
+
+    /** Follows the read, because a node knows of an eviction before it deletes the record. */
+    private ReadResult explainAbsence(RecordLocation location, ReadResult result) {
+        return result instanceof ReadResult.Absence
+                        && result != ReadResult.Absence.RECLAIMED
+                        && streams.isEvicted(location.messageId())
+                ? ReadResult.Absence.ARCHIVED
+                : result;
     }
 
     private CompletableFuture<List<byte[]>> truncateRecords(

@@ -192,7 +192,7 @@ public final class LogIndex {
     }
 
     /** Returns the batches of one stream on one pair that end at or after {@code start}. */
-    List<IndexedBatch> listBatchesFrom(RecordLocation start, int maxCount) {
+    public List<IndexedBatch> listBatchesFrom(RecordLocation start, int maxCount) {
         return listBatches(start.toIndexKey(), start.toStreamEndKey(), maxCount);
     }
 
@@ -243,8 +243,12 @@ public final class LogIndex {
                 .toList();
     }
 
+    public List<RecordLocation> listFirstOfEachStreamAndPair() {
+        return listFirstLocations(RecordLocation::toStreamEndKey);
+    }
+
     public List<StreamId> listStoredStreams() {
-        return listFirstLocations(RecordLocation::toStreamEndKey).stream()
+        return listFirstOfEachStreamAndPair().stream()
                 .map(location -> location.messageId().streamId())
                 .distinct()
                 .toList();

@@ -212,8 +212,20 @@ public final class LogReplica {
                         .setCopysetId(copyset.copysetId())
                         .setIsRepaired(request.getRepairedCopysetIdsList().contains(copyset.copysetId()))
                         .build()));
+        // Read before the index, since a gap ends after its entries are added.
+        boolean hasIndexGap = context.store().indexGaps.hasGap();
         return context.store()
                 .queryIndex(Priority.CATCH_UP, index -> listWindow(index, request))
+                .thenApply(window -> {
+                    KnownStream stream = context.streams()
+                            .findStream(new StreamId(
+                                    request.getStream().getNodeId(),
+                                    request.getStream().getEpoch()));
+                    return window.toBuilder()
+                            .setHasIndexGap(hasIndexGap)
+                            .addAllEvictedDeltas(stream == null ? List.of() : stream.evicted.toDeltas())
+                            .build();
+                })
                 .thenCompose(window -> addUnrelatedSequences(
                         window, request.getPartitionId(), SequenceSet.fromDeltas(request.getCoveredDeltasList())));
     }

@@ -212,8 +212,8 @@ public final class LogStore {
     }
 
     /** See {@link SparseSegments#selectSegments}. */
-    public CompletableFuture<Set<Long>> selectSparseSegments() {
-        return readExecutor.submit(Priority.REPAIR, sparseSegments::selectSegments);
+    public CompletableFuture<Set<Long>> selectSparseSegments(boolean hasArchive) {
+        return readExecutor.submit(Priority.REPAIR, () -> sparseSegments.selectSegments(hasArchive));
     }
 
     public Set<Long> listSegmentIds() {

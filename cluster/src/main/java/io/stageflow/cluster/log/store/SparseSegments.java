@@ -11,6 +11,9 @@ import java.util.TreeSet;
 final class SparseSegments {
     private static final int MIN_RECLAIMED_BYTES = 256 << 10;
 
+    /** Eviction soon empties the rest of a segment, so its live bytes are copied only if they are this much fewer. */
+    private static final int MIN_DEAD_RATIO_WITH_ARCHIVE = 16;
+
     private record Candidate(long segmentId, long liveBytes, long deadBytes) {
         double getCopyRatio() {
             return (double) liveBytes / (double) Math.max(1, deadBytes);
@@ -29,11 +32,13 @@ final class SparseSegments {
     }
 
     /** Returns the sparsest segments. The live bytes of all but one fit in a quarter of the free space. */
-    Set<Long> selectSegments() throws IOException {
+    Set<Long> selectSegments(boolean hasArchive) throws IOException {
         long freeBytes = reserve.disk().getFreeBytes();
         Set<Long> segmentIds = new TreeSet<>();
         long selectedBytes = 0;
-        for (Candidate candidate : listCandidates(reserve.getMaxCopyRatio(freeBytes, segments.sumKnownSizeBytes()))) {
+        int maxCopyRatio = reserve.getMaxCopyRatio(freeBytes, segments.sumKnownSizeBytes());
+        for (Candidate candidate :
+                listCandidates(maxCopyRatio, hasArchive && maxCopyRatio == 1 ? MIN_DEAD_RATIO_WITH_ARCHIVE : 1)) {
             if (selectedBytes <= freeBytes / 4
                     && DiskReserve.allowsSegmentCopy(freeBytes, selectedBytes + candidate.liveBytes())) {
                 selectedBytes += candidate.liveBytes();
@@ -44,7 +49,7 @@ final class SparseSegments {
     }
 
     /** Examines only the segments that have changed since they were last found too dense for {@code maxCopyRatio}. */
-    private List<Candidate> listCandidates(int maxCopyRatio) {
+    private List<Candidate> listCandidates(int maxCopyRatio, int minDeadRatio) {
         if (maxCopyRatio > lastMaxCopyRatio) {
             index.changedSegmentIds.addAll(segments.copyKnownSegmentIds());
         }
@@ -55,7 +60,7 @@ final class SparseSegments {
             index.changedSegmentIds.remove(segmentId);
             long liveBytes = index.getUsage(segmentId).liveBytes();
             long deadBytes = segments.getKnownSizeBytes(segmentId) - liveBytes;
-            if (deadBytes >= Math.max(liveBytes / maxCopyRatio, MIN_RECLAIMED_BYTES)
+            if (deadBytes >= Math.max(minDeadRatio * liveBytes / maxCopyRatio, MIN_RECLAIMED_BYTES)
                     || (liveBytes == 0 && segments.isEmpty(segmentId))) {
                 index.changedSegmentIds.add(segmentId);
                 candidates.add(new Candidate(segmentId, liveBytes, deadBytes));

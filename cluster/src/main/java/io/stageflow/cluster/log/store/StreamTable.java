@@ -1,10 +1,12 @@
 package io.stageflow.cluster.log.store;
 
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.core.util.SequenceSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,9 @@ public final class StreamTable {
         /** The records of incomplete pairs whose only copy is corrupt. Scans treat them as never written. */
         public final Set<RecordLocation> corruptLocations = new HashSet<>();
 
+        /** The sequences that the archive has stored or erased, and whose batches every node therefore deletes. */
+        public final SequenceSet evicted = new SequenceSet();
+
         public boolean isFenced;
         public boolean isClosed;
         public boolean hasLostPair;
@@ -58,6 +63,7 @@ public final class StreamTable {
                     .setIsFenced(isFenced)
                     .setIsClosed(isClosed)
                     .setHasLostPair(hasLostPair)
+                    .addAllEvictedDeltas(evicted.isEmpty() ? List.of() : evicted.toDeltas())
                     .setDurableSequence(durableSequences.findNextAbsent(1) - 1)
                     .build();
         }
@@ -71,6 +77,14 @@ public final class StreamTable {
 
     /** The epochs of the streams that this process has created. */
     private final TreeSet<Long> ownEpochs = new TreeSet<>();
+
+    /**
+     * The evicted sequences of open streams of which this node holds only a takeover's copies. It would never learn of
+     * their end, so it does not adopt them.
+     */
+    private final Map<StreamId, SequenceSet> foreignEvictions = new HashMap<>();
+
+    private boolean hasEvictedRecords;
 
     public StreamTable(LogStore store) {
         this.store = store;
@@ -88,6 +102,10 @@ public final class StreamTable {
         });
         stream.checkpoint.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
         stream.durableSequences.addRange(1, state.getDurableSequence() + 1);
+        if (state.getEvictedDeltasCount() > 0) {
+            stream.evicted.addAll(SequenceSet.fromDeltas(state.getEvictedDeltasList()));
+            hasEvictedRecords = true;
+        }
         stream.isClosed |= state.getIsClosed();
         stream.hasLostPair |= state.getHasLostPair();
         stream.lastAppendEpochMillis = Math.max(stream.lastAppendEpochMillis, state.getLastAppendEpochMillis());
@@ -114,6 +132,31 @@ public final class StreamTable {
     public KnownStream addOwnStream(StreamState state) {
         ownEpochs.add(state.getEpoch());
         return mergeState(state);
+    }
+
+    /**
+     * Completes when the evicted sequences of {@code state} are durable, unless its stream is open and unknown here.
+     */
+    public CompletableFuture<Void> storeEviction(StreamState state) {
+        StreamId streamId = new StreamId(state.getNodeId(), state.getEpoch());
+        if (streams.containsKey(streamId) || state.getIsClosed()) {
+            return persistStream(mergeState(state));
+        }
+        hasEvictedRecords = true;
+        foreignEvictions
+                .computeIfAbsent(streamId, _ -> new SequenceSet())
+                .addAll(SequenceSet.fromDeltas(state.getEvictedDeltasList()));
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** The caller must not change the result. */
+    public SequenceSet getEvictedSequences(StreamId streamId) {
+        KnownStream stream = streams.get(streamId);
+        return stream != null ? stream.evicted : foreignEvictions.getOrDefault(streamId, new SequenceSet());
+    }
+
+    public boolean isEvicted(MessageId messageId) {
+        return hasEvictedRecords && getEvictedSequences(messageId.streamId()).contains(messageId.sequence());
     }
 
     public @Nullable KnownStream findStream(StreamId streamId) {
