@@ -2,6 +2,7 @@ package io.stageflow.core.graph;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The general form of a {@link DeferredStage}, for a stage that shares work between the outputs of a range. */
@@ -27,6 +28,15 @@ public interface BatchedDeferredStage {
      */
     default boolean acceptsSummary(KeyedOutput output, ByteBuffer summary) {
         return false;
+    }
+
+    /**
+     * Answers a query of {@link DeferredClient#querySummaries} as the store would once it had the results. The stage
+     * has accepted each of {@code summariesBySequence}. Runs on the threads of {@link DeferredStore#runQuery}.
+     */
+    default DeferredStore.Answer querySummaries(byte[] query, SortedMap<Long, ByteBuffer> summariesBySequence)
+            throws IOException {
+        return DeferredStore.Answer.createEmpty();
     }
 
     /** Returns how much of the body of {@code output} the stage reads. See {@link BodyReader#openPrefix}. */

@@ -15,6 +15,16 @@ public interface DeferredClient {
     CompletableFuture<List<DeferredStore.Answer>> runQuery(String key, byte[] query, long lastSequence);
 
     /**
+     * Runs {@link BatchedDeferredStage#querySummaries} on the node that has the summaries of the unprocessed
+     * {@code outputs} of {@code key}, which saves reading their bodies. The answer covers those that have one, and
+     * nothing after a failure. Never fails.
+     */
+    default CompletableFuture<DeferredStore.Answer> querySummaries(
+            String key, byte[] query, List<KeyedOutput> outputs) {
+        return CompletableFuture.completedFuture(DeferredStore.Answer.createEmpty());
+    }
+
+    /**
      * Offers the stores the {@code results} that a caller of {@link #runQuery} has computed for the uncovered outputs
      * {@code sequences}, so that neither a later query nor the stage repeats that work. They may be lost.
      *

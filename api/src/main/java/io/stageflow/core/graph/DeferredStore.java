@@ -36,6 +36,11 @@ public interface DeferredStore extends Closeable {
         public Answer(SequenceSet coverage, byte[] value) {
             this(coverage, value, null);
         }
+
+        /** Returns an answer that covers nothing. */
+        public static Answer createEmpty() {
+            return new Answer(new SequenceSet(), new byte[0]);
+        }
     }
 
     /** Returns a copy of the coverage, by partition id. */
@@ -90,4 +95,9 @@ public interface DeferredStore extends Closeable {
 
     /** Answers a query of {@link DeferredClient#runQuery} from the results of {@code key}. May block. */
     Answer runQuery(int partitionId, String key, byte[] query) throws IOException;
+
+    /** May leave out the outputs {@code answered}, which the answer of another member covers. */
+    default Answer runQuery(int partitionId, String key, byte[] query, SequenceSet answered) throws IOException {
+        return runQuery(partitionId, key, query);
+    }
 }

@@ -14,6 +14,7 @@ import io.stageflow.cluster.proto.ResultQueryRequest;
 import io.stageflow.cluster.proto.ResultQueryResponse;
 import io.stageflow.cluster.proto.StoreResultsRequest;
 import io.stageflow.cluster.proto.StoreResultsResponse;
+import io.stageflow.cluster.proto.SummaryQueryRequest;
 import io.stageflow.cluster.rpc.RpcMethod;
 
 /** The requests between the members of a partition. */
@@ -46,6 +47,14 @@ final class DeferredMethods {
             .asReplaceable();
     static final RpcMethod<ReadExportRequest, ReadExportResponse> READ_EXPORT = new RpcMethod<>(
                     115, "deferred.readExport", ReadExportRequest.parser(), ReadExportResponse.parser())
+            .asReplaceable();
+
+    static final RpcMethod<SummaryQueryRequest, ResultQueryResponse> QUERY_SUMMARIES = new RpcMethod<>(
+                    110,
+                    "deferred.querySummaries",
+                    SummaryQueryRequest.parser(),
+                    ResultQueryResponse.parser(),
+                    /* isReadOnly= */ true)
             .asReplaceable();
 
     private DeferredMethods() {}

@@ -77,6 +77,9 @@ public final class DeferredRunner {
                 DeferredMethods.QUERY_RESULTS,
                 (_, request) -> findDriver(request.message().getTarget()).store.runQuery(request.message()));
         rpc.registerHandler(
+                DeferredMethods.QUERY_SUMMARIES,
+                (_, request) -> findDriver(request.message().getTarget()).querySummaries(request.message()));
+        rpc.registerHandler(
                 DeferredMethods.STORE_EARLY_RESULTS,
                 (_, request) -> findDriver(request.message().getTarget())
                         .store

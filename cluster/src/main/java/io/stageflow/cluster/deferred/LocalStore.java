@@ -17,7 +17,6 @@ import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.ResultCopier;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
-import io.stageflow.core.scheduler.TaskExecutor;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import java.util.List;
@@ -29,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the requests to this node's {@link DeferredStore}: coverage, results and queries. Owned by the event loop. */
 final class LocalStore {
-
-    private static final int MAX_PENDING_QUERY_COUNT = 256;
-
     /** One pass of the {@link RetractionSweeper} over the outputs {@code range} of a partition. */
     final class RetractionPass {
         final DeferredTarget target;
@@ -66,18 +62,16 @@ final class LocalStore {
     private final StoreUpdater updater;
     private final RetractionSweeper sweeper;
     private final long maxPendingBytes;
-    private final TaskExecutor queryExecutor;
+    private final QueryExecutor queries;
     private long pendingBytes;
-    private int pendingQueryCount;
 
-    LocalStore(DeferredContext context, long maxPendingBytes) {
+    LocalStore(DeferredContext context, QueryExecutor queries, long maxPendingBytes) {
         this.context = context;
         this.environment = context.environment();
         this.updater = new StoreUpdater(context, maxPendingBytes);
         this.sweeper = new RetractionSweeper(context, this);
         this.maxPendingBytes = maxPendingBytes;
-        this.queryExecutor = environment.createBlockingExecutor(
-                context.vertex().name() + "-query", environment.getReadThreadCount());
+        this.queries = queries;
     }
 
     void start() {
@@ -260,26 +254,22 @@ final class LocalStore {
     CompletableFuture<Packet<ResultQueryResponse>> runQuery(ResultQueryRequest request) {
         int partitionId = request.getTarget().getPartitionId();
         long generation = Math.max(0, context.outputs().getLossGeneration(partitionId));
-        DeferredStore store = requireGeneration(context.createTarget(partitionId, generation)).store;
-        if (pendingQueryCount >= MAX_PENDING_QUERY_COUNT) {
-            throw new UnavailableException("pendingQueryCount=" + pendingQueryCount + " is at its bound");
+        StoreSession session = requireGeneration(context.createTarget(partitionId, generation));
+        if (request.getIsCoverageOnly()) {
+            return CompletableFuture.completedFuture(Packet.of(ResultQueryResponse.newBuilder()
+                    .addAllCoverage(session.coverage
+                            .getOrDefault(partitionId, new SequenceSet())
+                            .toDeltas())
+                    .build()));
         }
-        pendingQueryCount++;
-        long deadlineNanos = context.getNanoTime() + MemberQuery.TIMEOUT.toNanos();
-        return queryExecutor
-                .submit(Priority.INTERACTIVE, () -> {
-                    if (context.getNanoTime() - deadlineNanos > 0) {
-                        throw new UnavailableException("the query has expired in the queue");
-                    }
-                    DeferredStore.Answer answer = store.runQuery(
-                            partitionId, request.getKey(), request.getQuery().toByteArray());
-                    return new Packet<>(
-                            ResultQueryResponse.newBuilder()
-                                    .addAllCoverage(answer.coverage().toDeltas())
-                                    .setLossGeneration(generation)
-                                    .build(),
-                            List.of(answer.value()));
-                })
+        SequenceSet answered = SequenceSet.fromDeltas(request.getAnsweredSequencesList());
+        return queries.submitQuery(
+                        generation,
+                        () -> session.store.runQuery(
+                                partitionId,
+                                request.getKey(),
+                                request.getQuery().toByteArray(),
+                                answered))
                 .thenApply(answer -> {
                     // After the query, because a split removes the key's results only once the replica has given it up.
                     if (context.outputs().lacksKey(partitionId, request.getKey())) {
@@ -288,7 +278,6 @@ final class LocalStore {
                     return answer;
                 })
                 .whenComplete((_, failure) -> {
-                    pendingQueryCount--;
                     if (failure != null) {
                         // A store in which the query found damage asks for a commit, whose failure reopens it.
                         updater.startNextUpdate();

@@ -59,8 +59,12 @@ final class PartitionCoverage {
 
     /** Whether enough members have reported their coverage for ranges to be assigned. */
     boolean isReady() {
-        return members.stream().allMatch(member -> member.wasPolled)
-                && listLiveMembers().size() >= 2;
+        return isKnown() && listLiveMembers().size() >= 2;
+    }
+
+    /** Whether each member has reported its coverage, or failed to. */
+    boolean isKnown() {
+        return members.stream().allMatch(member -> member.wasPolled);
     }
 
     /** Returns the sequences that no live member covers. */

@@ -5,6 +5,7 @@ import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.control.ControlSettings;
+import io.stageflow.control.peer.NodeCondition;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.control.peer.Resource;
 import java.time.Duration;
@@ -56,7 +57,7 @@ final class ProcessorTable {
 
     /**
      * Returns one of {@code memberIds} or, with {@code includesPartners}, any partner. Empty if none has a credit.
-     * {@code prefersLocalNode} saves a transfer of summaries.
+     * {@code prefersLocalNode} saves a transfer of summaries, unless this node is busier than its partners.
      */
     Optional<Integer> selectProcessor(
             List<Integer> memberIds,
@@ -64,6 +65,9 @@ final class ProcessorTable {
             boolean includesPartners,
             boolean prefersLocalNode,
             Urgency urgency) {
+        int localNodeId = context.environment().getNodeId();
+        boolean staysLocal = prefersLocalNode
+                && (health.getCondition(localNodeId) == NodeCondition.HEALTHY || !health.havePartnersSpareCpu());
         // Urgent ranges take CPU from new requests, so several at once would make one node's goodput swing.
         // Under a CPU quota, a range finishes quickly at the expense of accepted work, so its latency says too little.
         return Stream.concat(
@@ -71,10 +75,10 @@ final class ProcessorTable {
                         partnerIds.stream().filter(nodeId -> includesPartners && !health.isAvoided(nodeId)))
                 .filter(nodeId -> isUrgent(urgency) || !context.mustDefer() || hasSpareCpu(nodeId))
                 .filter(nodeId -> hasCredit(nodeId, urgency))
-                .min(Comparator.comparing((Integer nodeId) -> !(prefersLocalNode
-                                && nodeId == context.environment().getNodeId()))
+                .min(Comparator.comparing((Integer nodeId) -> !(staysLocal && nodeId == localNodeId))
                         .thenComparingInt(nodeId -> getProcessor(nodeId).outstandingUrgentCount)
                         .thenComparing(health::getCondition)
+                        .thenComparing(health::isFullyUsed)
                         .thenComparing(nodeId -> !memberIds.contains(nodeId))
                         .thenComparingDouble(nodeId -> getCostNanos(nodeId, holderIds.contains(nodeId))));
     }

@@ -14,7 +14,6 @@ import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReclaimedException;
-import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredStore;
@@ -247,12 +246,7 @@ final class RangeProcessor {
             endSequence = attempts.selectEndSequence(scope, startSequence, request.getEndSequence());
             isFatal = attempts.isFatal(scope, startSequence);
             for (RangeOutput encoded : request.getOutputsList()) {
-                KeyedOutput output = new KeyedOutput(
-                        encoded.getSequence(),
-                        encoded.getKey(),
-                        encoded.getValue().toByteArray(),
-                        new BodyReference(encoded.getBodyReference().toByteArray()),
-                        encoded.getStageName());
+                KeyedOutput output = RangeOutputs.decodeOutput(encoded);
                 if (output.sequence() < endSequence
                         && !omittedSequences.contains(output.sequence())
                         && stage.findRetractedSequence(output) == 0) {

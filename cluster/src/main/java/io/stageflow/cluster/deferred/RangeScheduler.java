@@ -1,10 +1,10 @@
 package io.stageflow.cluster.deferred;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.membership.FormatVersions;
+import io.stageflow.cluster.proto.HolderOutcome;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
@@ -81,6 +81,16 @@ final class RangeScheduler {
      */
     private static final double MAX_REMAINDER_CAP_SHARE = 0.1;
 
+    /** After a query of this many unprocessed outputs they stop waiting, because each further one would visit them. */
+    private static final int MIN_URGENT_QUERY_LENGTH = 256;
+
+    /** A former leader has this long to process its summaries. Its successor polls the coverage after 3 s. */
+    private static final long HANDOVER_NANOS = Duration.ofSeconds(4).toNanos();
+
+    /** A summary outlasts its range by this time, for a query whose answers from the stores just missed the range. */
+    private static final long SUMMARY_RELEASE_DELAY_NANOS =
+            Duration.ofSeconds(1).toNanos();
+
     /** A range in progress. */
     private static final class Assignment {
         final Range range;
@@ -121,6 +131,15 @@ final class RangeScheduler {
     /** No range up to this sequence has most of its summaries. */
     private long lastUnsummarizedSequence;
 
+    /** Summarized outputs up to this sequence do not wait for spare CPU. */
+    private long lastUrgentSequence;
+
+    /** The outputs whose summaries the previous leader has. They are left to it until {@code handoverEndNanos}. */
+    private final Range predecessorRange;
+
+    private long handoverEndNanos;
+    private boolean isLeader = true;
+
     RangeScheduler(
             DeferredContext context,
             int partitionId,
@@ -143,6 +162,28 @@ final class RangeScheduler {
         this.overloadStartNanos = context.getNanoTime();
         this.overloadEndNanos = context.getNanoTime();
         this.lastOldSequence = history.getOldestSequence();
+        this.predecessorRange = new Range(
+                history.findSequenceAtAge(context.getNanoTime(), RecordPush.RETENTION_NANOS) + 1,
+                context.outputs().getLastSequence(partitionId) + 1);
+        boolean hasPredecessor =
+                context.recordPush().usesSummaries() && history.getAgeNanos(context.getNanoTime(), 1) > HANDOVER_NANOS;
+        this.handoverEndNanos = context.getNanoTime() + (hasPredecessor ? HANDOVER_NANOS : 0);
+    }
+
+    /** From now on, assigns only the summarized outputs up to {@code lastSequence}, which the successor would read. */
+    void endLeadership(long lastSequence) {
+        isLeader = false;
+        coverage.setLastSequence(lastSequence);
+        lastUrgentSequence = lastSequence;
+        handoverEndNanos = context.getNanoTime() + HANDOVER_NANOS;
+    }
+
+    boolean hasEnded() {
+        return !isHandingOver() || health.isStarved(context.environment().getNodeId());
+    }
+
+    private boolean isHandingOver() {
+        return context.getNanoTime() - handoverEndNanos < 0;
     }
 
     /** Returns the backlog divided by its cap. Only due outputs that wait for a credit raise it above 1. */
@@ -258,12 +299,20 @@ final class RangeScheduler {
         }
         boolean defers = context.environment().isEnabled(Mechanism.DEFERRAL);
         SequenceSet backlog = findRecentBacklog();
+        if (!isLeader) {
+            assignSummarizedRanges(backlog);
+            return;
+        }
+        if (isHandingOver()) {
+            backlog.removeRange(predecessorRange.start(), predecessorRange.end());
+        }
         if (!assignSequences(deferral.selectDueOutputs(backlog), defers ? Urgency.DUE : Urgency.CAPPED)
-                || (defers && !assignSummarizedRanges(backlog))
+                || (defers && !(assignSummarizedRanges(backlog) && assignRemainder(backlog)))
                 || isOverloaded) {
             return;
         }
         if (assignSequences(backlog, defers ? Urgency.NORMAL : Urgency.CAPPED)
+                && !isHandingOver()
                 && assignments.stream()
                         .noneMatch(assignment ->
                                 assignment.urgency == Urgency.REPAIR && assignment.outstandingCount > 0)) {
@@ -313,10 +362,20 @@ final class RangeScheduler {
                 assignment.summaries.releaseSummaries(recordPush, isOverloaded ? request.getEndSequence() : 0);
             }
         }
-        return assignRemainder(backlog);
+        return true;
+    }
+
+    /** Records that a query asked about the summaries of {@code count} outputs. */
+    void recordQueriedOutputs(int count) {
+        if (count >= MIN_URGENT_QUERY_LENGTH) {
+            lastUrgentSequence = coverage.getLastSequence();
+        }
     }
 
     private boolean canWait(Range summarizedRange) {
+        if (summarizedRange.start() <= lastUrgentSequence) {
+            return false;
+        }
         long nowNanos = context.getNanoTime();
         double usedShare = Math.max(
                 context.recordPush().getFillRatio(),
@@ -335,6 +394,7 @@ final class RangeScheduler {
                 history.findSequenceAtAge(context.getNanoTime(), 2 * RecordPush.RETENTION_NANOS) + 1,
                 coverage.getLastSequence() + 1);
         return !isOverloaded
+                || !context.recordPush().hasReceivedSummaries()
                 || (double) SequenceSets.countSequences(remainder) > MAX_REMAINDER_CAP_SHARE * computeCapCount()
                 || assignSequences(remainder, Urgency.DUE);
     }
@@ -343,6 +403,7 @@ final class RangeScheduler {
     private @Nullable Range findReadyRange(SequenceSet sequences) {
         Range range = findNextRange(sequences);
         return range != null
+                        && isLeader
                         && range.start() > findLastLingeredSequence()
                         && range.start() + rangeLength > coverage.getLastSequence() + 1
                 ? null
@@ -519,14 +580,7 @@ final class RangeScheduler {
                 return request.setEndSequence(output.sequence());
             }
             if (context.vertex().receivesOutput(output)) {
-                RangeOutput encoded = RangeOutput.newBuilder()
-                        .setSequence(output.sequence())
-                        .setKey(output.key())
-                        .setValue(UnsafeByteOperations.unsafeWrap(output.value()))
-                        .setBodyReference(
-                                UnsafeByteOperations.unsafeWrap(output.body().encoded()))
-                        .setStageName(output.stageName())
-                        .build();
+                RangeOutput encoded = RangeOutputs.encodeOutput(output);
                 request.addOutputs(encoded);
                 sizeBytes += encoded.getSerializedSize();
             }
@@ -543,8 +597,15 @@ final class RangeScheduler {
         response.getOutcomesList()
                 .forEach(outcome -> coverage.getMember(outcome.getNodeId()).recordOutcome(outcome));
         failedSequences.removeRange(assignment.range.start(), assignment.range.start() + response.getOutputCount());
-        assignment.summaries.releaseSummaries(
-                context.recordPush(), assignment.range.start() + response.getOutputCount());
+        if (response.getOutcomesList().stream().anyMatch(HolderOutcome::hasStatus)) {
+            RangeSummaries summaries = assignment.summaries;
+            long endSequence = assignment.range.start() + response.getOutputCount();
+            context.environment()
+                    .getEventLoop()
+                    .schedule(
+                            SUMMARY_RELEASE_DELAY_NANOS,
+                            () -> summaries.releaseSummaries(context.recordPush(), endSequence));
+        }
         assignments.remove(assignment);
         onCreditReturned.run();
     }

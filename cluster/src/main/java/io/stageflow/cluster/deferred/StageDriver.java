@@ -5,10 +5,15 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.proto.CoverageRequest;
 import io.stageflow.cluster.proto.CoverageStatus;
 import io.stageflow.cluster.proto.DeferredTarget;
+import io.stageflow.cluster.proto.RangeOutput;
+import io.stageflow.cluster.proto.ResultQueryResponse;
+import io.stageflow.cluster.proto.SummaryQueryRequest;
 import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.DeferredClient;
 import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
@@ -34,11 +39,16 @@ final class StageDriver implements DeferredClient {
     final ResultExporter exporter;
     final ResultImporter importer;
     private final ProcessorTable processors;
+    private final SummaryQueries summaryQueries;
     private final DeferredContext context;
     private final NodeEnvironment environment;
     private final RaftGroups groups;
     private final Map<Integer, OutputHistory> histories = new TreeMap<>();
     private final Map<Integer, RangeScheduler> schedulers = new TreeMap<>();
+
+    /** Those of partitions that this node has just stopped leading, and whose summaries it still has. */
+    private final List<RangeScheduler> formerSchedulers = new ArrayList<>();
+
     private List<List<Integer>> holderOrders = List.of();
     private long holderOrderEpoch = -1;
     private long backlogAgeNanos;
@@ -49,7 +59,9 @@ final class StageDriver implements DeferredClient {
         this.context = context;
         this.environment = context.environment();
         this.groups = groups;
-        this.store = new LocalStore(context, memoryBytes / 5);
+        QueryExecutor queries = new QueryExecutor(context);
+        this.store = new LocalStore(context, queries, memoryBytes / 5);
+        this.summaryQueries = new SummaryQueries(context, groups, queries);
         this.processor = new RangeProcessor(context, bodyReader, memoryBytes * 3 / 5);
         this.processors = new ProcessorTable(context);
         CopyTasks copyTasks = new CopyTasks(context);
@@ -127,8 +139,29 @@ final class StageDriver implements DeferredClient {
     @Override
     public CompletableFuture<List<DeferredStore.Answer>> runQuery(String key, byte[] query, long lastSequence) {
         CompletableFuture<List<DeferredStore.Answer>> result = new CompletableFuture<>();
-        environment.getEventLoop().execute(() -> new MemberQuery(context, lastSequence, result).start(key, query));
+        environment.getEventLoop().execute(() -> {
+            int partitionId = context.membership().getMap().findPartitionId(key);
+            new MemberQuery(context, partitionId, key, query, lastSequence, result)
+                    .start(updateHolderOrders().get(partitionId));
+        });
         return result;
+    }
+
+    @Override
+    public CompletableFuture<DeferredStore.Answer> querySummaries(String key, byte[] query, List<KeyedOutput> outputs) {
+        List<RangeOutput> encoded =
+                outputs.stream().map(RangeOutputs::encodeOutput).toList();
+        return CompletableFuture.supplyAsync(
+                        () -> summaryQueries.sendQuery(key, query, encoded), environment.getEventLoop()::execute)
+                .thenCompose(Function.identity());
+    }
+
+    CompletableFuture<Packet<ResultQueryResponse>> querySummaries(SummaryQueryRequest request) {
+        RangeScheduler scheduler = schedulers.get(request.getTarget().getPartitionId());
+        if (scheduler != null) {
+            scheduler.recordQueriedOutputs(request.getOutputsCount());
+        }
+        return summaryQueries.runQuery(request);
     }
 
     @Override
@@ -151,17 +184,21 @@ final class StageDriver implements DeferredClient {
         return result;
     }
 
-    /** Counts the selected outputs of the led partitions, and those that were emitted since the last tick. */
+    /**
+     * Counts the selected outputs of the led partitions, and those that were emitted since the last tick. A partition
+     * whose coverage a new leader does not know yet counts as 1.
+     */
     private double countOutputs(Function<PartitionCoverage, SequenceSet> selector) {
         long count = 0;
         for (int partitionId : listLocalPartitions()) {
-            RangeScheduler scheduler = schedulers.get(partitionId);
             if (groups.isLocalLeader(partitionId)) {
-                count += context.outputs().getLastSequence(partitionId);
-                if (scheduler != null) {
-                    count += SequenceSets.countSequences(selector.apply(scheduler.coverage))
-                            - scheduler.coverage.getLastSequence();
-                }
+                RangeScheduler scheduler = schedulers.get(partitionId);
+                long lastSequence = context.outputs().getLastSequence(partitionId);
+                count += scheduler == null || !scheduler.coverage.isKnown()
+                        ? Math.min(1, lastSequence)
+                        : SequenceSets.countSequences(selector.apply(scheduler.coverage))
+                                + lastSequence
+                                - scheduler.coverage.getLastSequence();
             }
         }
         return (double) count;
@@ -173,19 +210,33 @@ final class StageDriver implements DeferredClient {
                 .toList();
     }
 
-    private void onTick() {
+    private List<List<Integer>> updateHolderOrders() {
         ClusterMap map = context.membership().getMap();
         if (map.epoch() != holderOrderEpoch) {
             holderOrderEpoch = map.epoch();
             holderOrders = computeHolderOrders(map);
             processors.setPartners(map.listPartners(environment.getNodeId()));
         }
+        return holderOrders;
+    }
+
+    private void onTick() {
+        ClusterMap map = context.membership().getMap();
+        updateHolderOrders();
         List<Integer> partitionIds = listLocalPartitions();
         histories.keySet().retainAll(partitionIds);
-        schedulers
-                .entrySet()
-                .removeIf(entry -> !groups.isLocalLeader(entry.getKey())
-                        || !entry.getValue().coverage.isCurrent(holderOrders.get(entry.getKey())));
+        for (int partitionId : List.copyOf(schedulers.keySet())) {
+            RangeScheduler scheduler = schedulers.get(partitionId);
+            boolean isCurrent = scheduler.coverage.isCurrent(holderOrders.get(partitionId));
+            if (!isCurrent || !groups.isLocalLeader(partitionId)) {
+                schedulers.remove(partitionId);
+                if (isCurrent) {
+                    scheduler.endLeadership(context.outputs().getLastSequence(partitionId));
+                    formerSchedulers.add(scheduler);
+                }
+            }
+        }
+        formerSchedulers.removeIf(RangeScheduler::hasEnded);
         long nowNanos = context.getNanoTime();
         backlogAgeNanos = 0;
         // The leader of a hot partition refuses requests before the others do. Its partners then process its ranges.
@@ -224,6 +275,7 @@ final class StageDriver implements DeferredClient {
 
     /** The partition that would finish last uses the credits first. */
     private void assignRanges() {
+        formerSchedulers.forEach(RangeScheduler::assignRanges);
         schedulers.values().stream()
                 .sorted(Comparator.comparingDouble(RangeScheduler::getFillRatio).reversed())
                 .forEach(RangeScheduler::assignRanges);

@@ -1,6 +1,7 @@
 package io.stageflow.mail.search;
 
 import io.stageflow.mail.proto.IndexCondition;
+import io.stageflow.mail.proto.IndexQuery;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +56,12 @@ sealed interface CompiledCondition {
                 builder.setStartEpochDay(start).setEndEpochDay(end);
         }
         return builder.build();
+    }
+
+    static List<CompiledCondition> compileConditions(IndexQuery query) {
+        return query.getConditionsList().stream()
+                .map(CompiledCondition::compileCondition)
+                .toList();
     }
 
     static CompiledCondition compileCondition(IndexCondition condition) {

@@ -1,6 +1,5 @@
 package io.stageflow.mail.search;
 
-import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.DeferredStore;
@@ -8,7 +7,6 @@ import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.net.TimeSlice;
-import io.stageflow.mail.proto.Delivery;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -58,11 +56,7 @@ final class EarlyIndexer {
         if (!rangeSequences.isEmpty() && builder.getSizeBytes() >= MAX_RANGE_BYTES) {
             finishRange();
         }
-        byte[] value = IndexOutputs.encodeStored(Delivery.newBuilder()
-                .setHeaderPrefix(ByteString.copyFrom(message.headerPrefix()))
-                .addAllAttachmentOffsets(message.attachmentOffsets())
-                .build());
-        KeyedOutput output = new KeyedOutput(message.sequence(), mailbox, value, message.body());
+        KeyedOutput output = IndexOutputs.createOutput(mailbox, message);
         try {
             builder.addMessage(output, TimeSlice.awaitResult(body));
         } catch (CompletionException | UnavailableException failure) {

@@ -94,11 +94,11 @@ final class HeaderColumn {
         }
     }
 
-    /** Appends the encoded values at the position of {@code source} to {@code target}, and advances the position. */
+    /** Returns a view of the encoded values at the position of {@code source}, and advances the position. */
     @SuppressWarnings("ByteBufferBackingArray") // The buffer of a summary wraps an array from its start.
-    static void decodeValues(ByteBuffer source, BytesRefBuilder target) {
+    static BytesRef decodeValues(ByteBuffer source) {
         int length = source.getChar();
-        target.append(source.array(), source.position(), length);
         source.position(source.position() + length);
+        return new BytesRef(source.array(), source.position() - length, length);
     }
 }

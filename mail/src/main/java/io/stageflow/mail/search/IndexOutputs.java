@@ -1,6 +1,7 @@
 package io.stageflow.mail.search;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.IndexOutput;
@@ -23,6 +24,16 @@ public final class IndexOutputs {
     /** Encodes the output that frees the index space of message {@code sequence}, once no folder refers to it. */
     public static byte[] encodeExpunged(long sequence) {
         return IndexOutput.newBuilder().setExpungedSequence(sequence).build().toByteArray();
+    }
+
+    /** Returns what indexing {@code message} needs of its output. */
+    static KeyedOutput createOutput(String mailbox, MailSearch.Candidate message) {
+        byte[] value = IndexOutput.newBuilder()
+                .setHeaderPrefix(UnsafeByteOperations.unsafeWrap(message.headerPrefix()))
+                .addAllAttachmentOffsets(message.attachmentOffsets())
+                .build()
+                .toByteArray();
+        return new KeyedOutput(message.sequence(), mailbox, value, message.body());
     }
 
     static IndexOutput decodeOutput(KeyedOutput output) {

@@ -9,6 +9,7 @@ import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.mail.mime.MimeExtractor;
+import io.stageflow.mail.proto.IndexQuery;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.BiFunction;
@@ -138,6 +140,12 @@ public final class IndexStage implements BatchedDeferredStage {
     public boolean acceptsSummary(KeyedOutput output, ByteBuffer summary) {
         return MessageSummarizer.isUsable(
                 summary, IndexOutputs.decodeOutput(output).getHeaderPrefix().asReadOnlyByteBuffer());
+    }
+
+    @Override
+    public DeferredStore.Answer querySummaries(byte[] query, SortedMap<Long, ByteBuffer> summariesBySequence)
+            throws IOException {
+        return SummaryQuery.runQuery(IndexQuery.parseFrom(query), summariesBySequence);
     }
 
     @Override

@@ -230,6 +230,12 @@ final class IndexStore implements DeferredStore {
 
     @Override
     public DeferredStore.Answer runQuery(int partitionId, String key, byte[] encodedQuery) throws IOException {
+        return runQuery(partitionId, key, encodedQuery, /* answered= */ new SequenceSet());
+    }
+
+    @Override
+    public DeferredStore.Answer runQuery(int partitionId, String key, byte[] encodedQuery, SequenceSet answered)
+            throws IOException {
         IndexQuery indexQuery = IndexQuery.parseFrom(encodedQuery);
         QueryHits hits = new QueryHits(indexQuery);
         if (indexQuery.getAnalyzerVersion() != IndexSchema.ANALYZER_VERSION) {
@@ -247,8 +253,8 @@ final class IndexStore implements DeferredStore {
                     .isEmpty();
         }
         try (snapshot) {
-            MailboxQuery query =
-                    new MailboxQuery(partitionId, key, indexQuery, /* listsMessages= */ hasEarlyResults, hits);
+            MailboxQuery query = new MailboxQuery(
+                    partitionId, key, indexQuery, /* listsMessages= */ hasEarlyResults, hits, answered);
             for (LeafReaderContext leaf : snapshot.readers().listLeaves()) {
                 query.searchSegment(leaf.reader(), answerCache, removalCount);
             }
@@ -258,7 +264,9 @@ final class IndexStore implements DeferredStore {
         } catch (RuntimeException failure) {
             throw new IOException("the query failed: " + failure, failure);
         }
-        return new DeferredStore.Answer(snapshot.coverage(), hits.encodeAnswer().toByteArray());
+        return new DeferredStore.Answer(
+                SequenceSets.computeDifference(snapshot.coverage(), answered),
+                hits.encodeAnswer().toByteArray());
     }
 
     @Override

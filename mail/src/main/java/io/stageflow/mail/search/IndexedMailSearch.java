@@ -21,8 +21,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the members' hits, indexes or scans the messages that they lack, and scans their candidates. */
+/** Merges the members' hits, searches the summaries or bodies of the messages that they lack, and scans candidates. */
 public final class IndexedMailSearch implements MailSearch {
+    private static final int SUMMARY_BATCH_SIZE = 1024;
+
     private final DeferredClient index;
     private final CandidateReader reader;
 
@@ -100,21 +102,46 @@ public final class IndexedMailSearch implements MailSearch {
         private void searchUnindexed(
                 Iterator<MailSearch.Candidate> messages, DeferredStore.@Nullable Partition partition)
                 throws IOException {
+            // Only the newest messages have summaries.
+            boolean mayHaveSummaries = true;
             while (messages.hasNext()) {
                 List<MailSearch.Candidate> batch = new ArrayList<>();
-                while (batch.size() < EarlyIndexer.MAX_MESSAGE_COUNT && messages.hasNext()) {
+                while (batch.size() < (mayHaveSummaries ? SUMMARY_BATCH_SIZE : EarlyIndexer.MAX_MESSAGE_COUNT)
+                        && messages.hasNext()) {
                     batch.add(messages.next());
                 }
-                // The index stage must see each fallback, because its observer lists them.
-                if (partition == null
-                        || batch.size() < EarlyIndexer.MIN_MESSAGE_COUNT
-                        || batch.stream()
-                                .anyMatch(message ->
-                                        FallbackVerdict.isFallback(ByteString.copyFrom(message.headerPrefix())))) {
-                    scanMessages(batch.iterator());
-                } else {
-                    getIndexer(partition).indexMessages(batch);
+                mayHaveSummaries = mayHaveSummaries && searchSummaries(batch);
+                for (int start = 0; start < batch.size(); start += EarlyIndexer.MAX_MESSAGE_COUNT) {
+                    searchBodies(
+                            batch.subList(start, Math.min(batch.size(), start + EarlyIndexer.MAX_MESSAGE_COUNT)),
+                            partition);
                 }
+            }
+        }
+
+        /** Removes the {@code messages} that have a summary, and returns whether there were any. */
+        private boolean searchSummaries(List<MailSearch.Candidate> messages) throws IOException {
+            DeferredStore.Answer answer = TimeSlice.awaitResult(index.querySummaries(
+                    mailbox,
+                    query.toByteArray(),
+                    messages.stream()
+                            .map(message -> IndexOutputs.createOutput(mailbox, message))
+                            .toList()));
+            hits.addAnswer(IndexAnswer.parseFrom(answer.value()));
+            return messages.removeIf(message -> answer.coverage().contains(message.sequence()));
+        }
+
+        private void searchBodies(List<MailSearch.Candidate> batch, DeferredStore.@Nullable Partition partition)
+                throws IOException {
+            // The index stage must see each fallback, because its observer lists them.
+            if (partition == null
+                    || batch.size() < EarlyIndexer.MIN_MESSAGE_COUNT
+                    || batch.stream()
+                            .anyMatch(message ->
+                                    FallbackVerdict.isFallback(ByteString.copyFrom(message.headerPrefix())))) {
+                scanMessages(batch.iterator());
+            } else {
+                getIndexer(partition).indexMessages(batch);
             }
         }
 
@@ -122,8 +149,13 @@ public final class IndexedMailSearch implements MailSearch {
             if (indexer == null) {
                 indexer = new EarlyIndexer(reader, partition.partitionId(), mailbox, (sequences, results) -> {
                     index.storeEarlyResults(partition, sequences, results);
-                    MailboxQuery rangeQuery =
-                            new MailboxQuery(partition.partitionId(), mailbox, query, /* listsMessages= */ false, hits);
+                    MailboxQuery rangeQuery = new MailboxQuery(
+                            partition.partitionId(),
+                            mailbox,
+                            query,
+                            /* listsMessages= */ false,
+                            hits,
+                            new SequenceSet());
                     for (DeferredStore.Result result : results) {
                         rangeQuery.searchRange(new RangeReader(result.value(), new SequenceSet()));
                     }
@@ -133,9 +165,7 @@ public final class IndexedMailSearch implements MailSearch {
         }
 
         private void scanMessages(Iterator<MailSearch.Candidate> messages) throws IOException {
-            List<CompiledCondition> conditions = query.getConditionsList().stream()
-                    .map(CompiledCondition::compileCondition)
-                    .toList();
+            List<CompiledCondition> conditions = CompiledCondition.compileConditions(query);
             reader.visitCandidates(
                     messages,
                     (message, body) -> scanMessage(conditions, message, body).stream()

@@ -1,5 +1,6 @@
 package io.stageflow.mail.search;
 
+import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.proto.IndexAnswer;
 import io.stageflow.mail.proto.IndexQuery;
 import java.io.IOException;
@@ -22,21 +23,30 @@ final class MailboxQuery {
     private final List<CompiledCondition> conditions;
     private final QueryHits hits;
     private final boolean listsMessages;
+    private final SequenceSet answered;
 
-    /** The results go to {@code hits}. With {@code listsMessages}, so do the sequences of all searched messages. */
-    MailboxQuery(int partitionId, String mailbox, IndexQuery query, boolean listsMessages, QueryHits hits) {
+    /**
+     * The results go to {@code hits}. With {@code listsMessages}, so do the sequences of all searched messages. Those
+     * in {@code answered} may be left out.
+     */
+    MailboxQuery(
+            int partitionId,
+            String mailbox,
+            IndexQuery query,
+            boolean listsMessages,
+            QueryHits hits,
+            SequenceSet answered) {
+        this.answered = answered;
         this.partitionId = partitionId;
         this.mailboxTerm = IndexSchema.createMailboxTerm(mailbox);
         this.query = query;
-        this.conditions = query.getConditionsList().stream()
-                .map(CompiledCondition::compileCondition)
-                .toList();
+        this.conditions = CompiledCondition.compileConditions(query);
         this.listsMessages = listsMessages;
         this.hits = hits;
     }
 
     void searchRange(RangeReader range) throws IOException {
-        searchDocuments(range, MailboxSegment.listDocuments(range, mailboxTerm), hits);
+        searchDocuments(range, removeAnswered(range, MailboxSegment.listDocuments(range, mailboxTerm)), hits);
     }
 
     void searchSegment(LeafReader segment, SegmentAnswerCache cache, long partitionRemovalCount) throws IOException {
@@ -50,8 +60,10 @@ final class MailboxQuery {
         IndexAnswer answer = cache.answers.getIfPresent(key);
         if (answer == null) {
             int[] documents = MailboxSegment.listDocuments(segment, mailboxTerm);
-            if (documents.length < SegmentAnswerCache.MIN_MESSAGE_COUNT) {
-                searchDocuments(segment, documents, hits);
+            int[] remaining = removeAnswered(segment, documents);
+            // Only a complete answer can be cached.
+            if (remaining.length < Math.max(SegmentAnswerCache.MIN_MESSAGE_COUNT, documents.length / 2)) {
+                searchDocuments(segment, remaining, hits);
                 return;
             }
             QueryHits segmentHits = new QueryHits(query);
@@ -60,6 +72,18 @@ final class MailboxQuery {
             cache.answers.put(key, answer);
         }
         hits.addAnswer(answer);
+    }
+
+    private int[] removeAnswered(LeafReader segment, int[] documents) throws IOException {
+        if (answered.isEmpty() || documents.length == 0) {
+            return documents;
+        }
+        long[] sequences = new long[documents.length];
+        segment.getNumericDocValues(IndexSchema.SEQUENCE).longValues(documents.length, documents, sequences, 0);
+        return IntStream.range(0, documents.length)
+                .filter(index -> !answered.contains(sequences[index]))
+                .map(index -> documents[index])
+                .toArray();
     }
 
     private void searchDocuments(LeafReader segment, int[] documents, QueryHits target) {
@@ -94,78 +118,10 @@ final class MailboxQuery {
                 messages, List.of(IndexSchema.KEYS), IndexSchema.createUnanalyzedTerm(), /* isPrefix= */ false);
         messages.andNot(unanalyzed);
         for (int index = 0; index < conditions.size(); index++) {
-            Evaluation evaluation = new Evaluation(slice, slice.selectNone(), unanalyzed.clone());
-            switch (conditions.get(index)) {
-                case CompiledCondition.EveryMessage _ -> evaluation.matches().or(messages);
-                case CompiledCondition.FieldValue field -> evaluation.searchField(messages, field);
-                case CompiledCondition.Phrase phrase -> evaluation.searchPhrase(messages, phrase);
-            }
+            ConditionEvaluation evaluation = new ConditionEvaluation(slice, slice.selectNone(), unanalyzed.clone());
+            evaluation.evaluateCondition(messages, conditions.get(index));
             slice.collectSequences(evaluation.matches(), target.matches().get(index));
             slice.collectSequences(evaluation.candidates(), target.candidates().get(index));
-        }
-    }
-
-    /** The results of one condition in one slice. */
-    private record Evaluation(MailboxSegment slice, FixedBitSet matches, FixedBitSet candidates) {
-        void searchPhrase(FixedBitSet messages, CompiledCondition.Phrase phrase) throws IOException {
-            boolean isExact = phrase.words().size() == 1
-                    && phrase.spacedPairs().isEmpty()
-                    && phrase.literal().isEmpty()
-                    && phrase.words().getFirst().length <= IndexSchema.MAX_TERM_BYTES;
-            FixedBitSet withWords = filterByWords(messages, phrase);
-            (isExact ? matches : candidates).or(withWords);
-            FixedBitSet others = messages.clone();
-            others.andNot(withWords);
-            for (CompiledCondition.FieldValue field : phrase.alternatives()) {
-                searchField(others, field);
-            }
-        }
-
-        void searchField(FixedBitSet messages, CompiledCondition.FieldValue field) throws IOException {
-            String columnName = IndexSchema.getColumnName(field.name());
-            if (!IndexSchema.HEADER_COLUMNS.contains(columnName)) {
-                // The name of a field is among the header words.
-                boolean isAscii = field.name().chars().allMatch(character -> character < 0x80);
-                candidates.or(
-                        isAscii
-                                        && CompiledCondition.compilePhrase(field.name(), true)
-                                                instanceof CompiledCondition.Phrase name
-                                ? filterByWords(messages, name)
-                                : messages);
-                return;
-            }
-            slice.visitColumn(messages, columnName, (index, values) -> {
-                if (HeaderColumn.hasMatch(values, field)) {
-                    matches.set(index);
-                } else if (HeaderColumn.hasOmission(values, field.name())) {
-                    candidates.set(index);
-                }
-            });
-        }
-
-        /** Returns the {@code messages} that contain every word of {@code phrase}, at any position. */
-        private FixedBitSet filterByWords(FixedBitSet messages, CompiledCondition.Phrase phrase) throws IOException {
-            List<String> fields = phrase.includesHeaders()
-                    ? List.of(IndexSchema.BODY_WORDS, IndexSchema.HEADER_WORDS)
-                    : List.of(IndexSchema.BODY_WORDS);
-            FixedBitSet remaining = messages;
-            for (int index = 0; index < phrase.words().size(); index++) {
-                CompiledCondition.SpacedPair pair = phrase.spacedPairs().get(index);
-                boolean isLast = index == phrase.words().size() - 1;
-                FixedBitSet withWord = slice.filterByTerm(
-                        remaining, fields, createTerm(phrase.words().get(index)), /* isPrefix= */ isLast);
-                if (pair != null) {
-                    FixedBitSet withFirst =
-                            slice.filterByTerm(remaining, fields, createTerm(pair.first()), /* isPrefix= */ false);
-                    withWord.or(slice.filterByTerm(withFirst, fields, createTerm(pair.second()), /* isPrefix= */ true));
-                }
-                remaining = withWord;
-            }
-            return remaining;
-        }
-
-        private static BytesRef createTerm(byte[] word) {
-            return new BytesRef(word, 0, Math.min(word.length, IndexSchema.MAX_TERM_BYTES));
         }
     }
 }

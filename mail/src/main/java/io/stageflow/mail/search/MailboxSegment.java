@@ -21,15 +21,11 @@ import org.apache.lucene.util.StringHelper;
  * Some or all messages of one mailbox in one segment. Sets of them are bits by their index here, so they cost what the
  * mailbox holds, not what the segment does.
  */
-final class MailboxSegment {
+final class MailboxSegment implements MessageSet {
     /** Postings are skipped between documents that are at least this far apart. */
     private static final int MIN_SKIP_LENGTH = 1024;
 
     private static final int VALUE_BATCH_SIZE = 1024;
-
-    interface ValueVisitor {
-        void visitValue(int index, BytesRef value);
-    }
 
     private final LeafReader segment;
     private final int[] documents;
@@ -87,11 +83,9 @@ final class MailboxSegment {
         return new FixedBitSet(documents.length);
     }
 
-    /**
-     * Returns the {@code messages} that have {@code term} in one of {@code fields}, or if {@code isPrefix} a term that
-     * starts with it. Lucene's {@code PrefixQuery} would decode the postings of all mailboxes.
-     */
-    FixedBitSet filterByTerm(FixedBitSet messages, List<String> fields, BytesRef term, boolean isPrefix)
+    /** Lucene's {@code PrefixQuery} would decode the postings of all mailboxes. */
+    @Override
+    public FixedBitSet filterByTerm(FixedBitSet messages, List<String> fields, BytesRef term, boolean isPrefix)
             throws IOException {
         FixedBitSet matches = selectNone();
         if (messages.scanIsEmpty()) {
@@ -127,7 +121,8 @@ final class MailboxSegment {
         return matches;
     }
 
-    void visitColumn(FixedBitSet messages, String columnName, ValueVisitor visitor) throws IOException {
+    @Override
+    public void visitColumn(FixedBitSet messages, String columnName, ValueVisitor visitor) throws IOException {
         BinaryDocValues column = segment.getBinaryDocValues(columnName);
         messages.forEach(0, documents.length, 0, index -> {
             column.advanceExact(contentDocuments[index]);

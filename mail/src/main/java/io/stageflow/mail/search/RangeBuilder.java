@@ -122,7 +122,7 @@ final class RangeBuilder {
             MessageSummarizer.skipHeader(summary);
             headerWords.addEncodedTerms(summary);
             bodyWords.addEncodedTerms(summary);
-            columns.forEach(column -> HeaderColumn.decodeValues(summary, column.values));
+            columns.forEach(column -> column.values.append(HeaderColumn.decodeValues(summary)));
         }
         isCurrentAnalyzed = summary != null;
         currentSource = source;

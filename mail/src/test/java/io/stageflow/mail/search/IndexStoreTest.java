@@ -61,6 +61,25 @@ class IndexStoreTest {
     }
 
     @Test
+    void leavesOutWhatAnotherMemberHasAnswered() throws IOException {
+        try (DeferredStore store = openStore()) {
+            for (long sequence = 1; sequence <= 6; sequence++) {
+                addMessage(store, 0, sequence);
+                if (sequence == 3) {
+                    store.commit();
+                }
+            }
+            DeferredStore.Answer answer = store.runQuery(0, "user0", QUERY, SequenceSets.createRange(2, 6));
+
+            assertThat(answer.coverage().listRanges())
+                    .containsExactly(new SequenceSet.Range(1, 2), new SequenceSet.Range(6, 7));
+            assertThat(decodeSequences(
+                            IndexAnswer.parseFrom(answer.value()).getHits(0).getMatches()))
+                    .containsExactly(1, 6);
+        }
+    }
+
+    @Test
     void continuesInANewVolumeAndLosesOnlyADamagedOne() throws IOException {
         try (DeferredStore store = openSmallVolumes()) {
             for (long sequence = 1; sequence <= 7; sequence++) {

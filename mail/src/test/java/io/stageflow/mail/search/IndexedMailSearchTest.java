@@ -366,6 +366,18 @@ class IndexedMailSearchTest {
     }
 
     @Test
+    void readsOnlyTheUnindexedMessagesWithoutASummary() {
+        for (int index = 1; index <= 1500; index++) {
+            fixture.addMessages(index % 500 == 1 ? "\ninvoice" : "\nreceipt");
+        }
+        fixture.firstSummarizedSequence = 11;
+
+        assertThat(fixture.findMatches(SearchFixture.MAILBOX, new TextCondition.MessageText("invo")))
+                .containsExactly(1, 501, 1001);
+        assertThat(fixture.scannedCount).isEqualTo(10);
+    }
+
+    @Test
     void readsABacklogOnceForAllLaterSearches() throws IOException {
         fixture.index.processBacklog();
         for (int number = 1; number <= 300; number++) {
@@ -419,6 +431,7 @@ class IndexedMailSearchTest {
                     fixture.index.commitStore();
                 }
             }
+            fixture.firstSummarizedSequence = 570;
             long matchCount = 0;
             for (int count = 0; count < 200; count++) {
                 String text = createText(random, 1 + random.nextInt(4));

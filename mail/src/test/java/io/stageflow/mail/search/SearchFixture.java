@@ -7,23 +7,30 @@ import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.DeferredClient;
+import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.testing.InMemoryDeferredStage;
+import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.IndexOutput;
 import io.stageflow.mail.score.ScoreStage;
 import io.stageflow.mail.score.SignatureSet;
 import io.stageflow.mail.score.SpamModel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -35,7 +42,12 @@ final class SearchFixture implements AutoCloseable {
     final InMemoryDeferredStage index;
     final Map<String, UnavailableException> readFailuresByMessage = new HashMap<>();
     int scannedCount;
+
+    /** The unindexed messages from this sequence on have a summary. */
+    long firstSummarizedSequence = Long.MAX_VALUE;
+
     private final List<KeyedOutput> outputs = new ArrayList<>();
+    private final IndexStage stage;
     private final MailSearch search;
 
     /** Returns no more than the index asks for. */
@@ -62,8 +74,52 @@ final class SearchFixture implements AutoCloseable {
             }
             return CompletableFuture.completedFuture(Body.wrap(reference.encoded()));
         };
-        index = new InMemoryDeferredStage(new IndexStage(directory, 8 << 20), () -> outputs, new TruncatingReader());
-        search = new IndexedMailSearch(index, bodyReader);
+        stage = new IndexStage(directory, 8 << 20);
+        index = new InMemoryDeferredStage(stage, () -> outputs, new TruncatingReader());
+        search = new IndexedMailSearch(new SummaryClient(), bodyReader);
+    }
+
+    /** Adds the summaries of a leader to {@link #index}. */
+    private final class SummaryClient implements DeferredClient {
+        @Override
+        public CompletableFuture<List<DeferredStore.Answer>> runQuery(String key, byte[] query, long lastSequence) {
+            return index.runQuery(key, query, lastSequence);
+        }
+
+        @Override
+        public CompletableFuture<DeferredStore.Answer> querySummaries(
+                String key, byte[] query, List<KeyedOutput> queried) {
+            try {
+                SortedMap<Long, ByteBuffer> summariesBySequence = new TreeMap<>();
+                for (KeyedOutput output : queried) {
+                    IndexOutput stored = IndexOutputs.decodeOutput(output);
+                    byte[] summary = output.sequence() < firstSummarizedSequence
+                            ? null
+                            : new MessageSummarizer(8192)
+                                    .summarizeMessage(
+                                            stored.getHeaderPrefix().toByteArray(),
+                                            Body.wrap(output.body().encoded()),
+                                            stored.getAttachmentOffsetsList());
+                    if (summary != null && stage.acceptsSummary(output, ByteBuffer.wrap(summary))) {
+                        summariesBySequence.put(output.sequence(), ByteBuffer.wrap(summary));
+                    }
+                }
+                return CompletableFuture.completedFuture(stage.querySummaries(query, summariesBySequence));
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        }
+
+        @Override
+        public void storeEarlyResults(
+                DeferredStore.Partition partition, SequenceSet sequences, List<DeferredStore.Result> results) {
+            index.storeEarlyResults(partition, sequences, results);
+        }
+
+        @Override
+        public CompletableFuture<Void> rebuildLocalStore() {
+            return index.rebuildLocalStore();
+        }
     }
 
     /** Returns an output whose body reference is the message itself. */
@@ -131,9 +187,14 @@ final class SearchFixture implements AutoCloseable {
                 .toArray();
     }
 
-    /** Checks the result with no message indexed, with all of them buffered and with all of them committed. */
+    /** Checks the result with all messages summarized, unindexed, buffered and committed. */
     void assertMatches(TextCondition condition, long... expected) throws IOException {
         index.rebuildLocalStore().join();
+        firstSummarizedSequence = 1;
+        assertThat(findMatches(MAILBOX, condition))
+                .as("summarized: %s", condition)
+                .containsExactly(expected);
+        firstSummarizedSequence = Long.MAX_VALUE;
         assertThat(findMatches(MAILBOX, condition)).as("scanned: %s", condition).containsExactly(expected);
         index.processBacklog();
         assertThat(findMatches(MAILBOX, condition))

@@ -27,12 +27,15 @@ import io.stageflow.core.util.SequenceSets;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedProcess;
 import io.stageflow.simulation.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
@@ -63,6 +66,7 @@ final class DeferredFixture {
     boolean repeatsOutputs;
 
     int batchCount;
+    int readCount;
     long poisonSequence;
     long lastSequence;
     long lossGeneration;
@@ -134,6 +138,28 @@ final class DeferredFixture {
         return gaps.listRanges();
     }
 
+    /**
+     * Returns the unprocessed outputs from {@code startSequence} on that have a summary, as {@code nodeId} finds them.
+     */
+    SequenceSet querySummaries(int nodeId, long startSequence) {
+        return simulation
+                .awaitResult(cluster.getNode(nodeId)
+                        .getClient("export")
+                        .querySummaries("key", new byte[0], createOutputs(startSequence, lastSequence + 1)))
+                .coverage();
+    }
+
+    private static List<KeyedOutput> createOutputs(long startSequence, long endSequence) {
+        return LongStream.range(startSequence, endSequence)
+                .mapToObj(sequence -> new KeyedOutput(
+                        sequence,
+                        "key",
+                        new byte[0],
+                        new BodyReference(
+                                ByteBuffer.allocate(8).putLong(sequence).array())))
+                .toList();
+    }
+
     private DeferredRunner createNode(NodeEnvironment environment) {
         Rpc rpc = new Rpc(environment);
         MembershipService membership = new MembershipService(
@@ -187,6 +213,38 @@ final class DeferredFixture {
         }
     }
 
+    /** Processes a summary like a body. */
+    private record SummaryBatch(DeferredBatch batch) implements DeferredBatch {
+        @Override
+        public void addOutput(KeyedOutput output, Body body) throws IOException {
+            batch.addOutput(output, body);
+        }
+
+        @Override
+        public void addSummary(KeyedOutput output, ByteBuffer summary) {
+            try {
+                batch.addOutput(output, Body.wrap(new byte[0]));
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        }
+
+        @Override
+        public void addFallback(KeyedOutput output) {
+            batch.addFallback(output);
+        }
+
+        @Override
+        public double getFillRatio() {
+            return batch.getFillRatio();
+        }
+
+        @Override
+        public List<DeferredStore.Result> finishBatch() throws IOException {
+            return batch.finishBatch();
+        }
+    }
+
     /** Everything around the runner on one node. */
     private final class Replica implements RaftGroups, PartitionOutputs, BodyReader, DeferredStage {
         private final NodeEnvironment environment;
@@ -208,7 +266,20 @@ final class DeferredFixture {
         @Override
         public DeferredBatch startBatch(int partitionId) {
             batchCount++;
-            return repeatsOutputs ? new RepeatingBatch() : DeferredStage.super.startBatch(partitionId);
+            DeferredBatch batch = DeferredStage.super.startBatch(partitionId);
+            return repeatsOutputs ? new RepeatingBatch() : new SummaryBatch(batch);
+        }
+
+        @Override
+        public boolean acceptsSummary(KeyedOutput output, ByteBuffer summary) {
+            return true;
+        }
+
+        @Override
+        public DeferredStore.Answer querySummaries(byte[] query, SortedMap<Long, ByteBuffer> summariesBySequence) {
+            SequenceSet coverage = new SequenceSet();
+            summariesBySequence.keySet().forEach(coverage::add);
+            return new DeferredStore.Answer(coverage, new byte[0]);
         }
 
         @Override
@@ -236,6 +307,7 @@ final class DeferredFixture {
 
         @Override
         public CompletableFuture<Body> openBody(BodyReference reference, Priority priority) {
+            readCount++;
             RuntimeException failure =
                     readFailures.get(ByteBuffer.wrap(reference.encoded()).getLong());
             return failure == null
@@ -255,14 +327,7 @@ final class DeferredFixture {
 
         @Override
         public List<KeyedOutput> readOutputs(int partitionId, long startSequence, long endSequence) {
-            return LongStream.range(startSequence, endSequence)
-                    .mapToObj(sequence -> new KeyedOutput(
-                            sequence,
-                            "key",
-                            new byte[0],
-                            new BodyReference(
-                                    ByteBuffer.allocate(8).putLong(sequence).array())))
-                    .toList();
+            return createOutputs(startSequence, endSequence);
         }
 
         @Override

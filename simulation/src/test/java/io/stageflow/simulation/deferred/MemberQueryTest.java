@@ -8,6 +8,7 @@ import io.stageflow.control.peer.NodeCondition;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.simulation.SimulatedProcess;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,39 @@ class MemberQueryTest {
         assertQueryEndsEarlyWithSlowMember(() -> {});
         fixture.simulation.advanceTime(Duration.ofSeconds(2));
         assertThat(queryCount).hasValue(0);
+    }
+
+    @Test
+    void oneMemberEvaluatesAQueryThatItsResultsAnswer() {
+        fixture.emitOutputs(100, 1);
+        fixture.awaitTwoCopies(Duration.ofSeconds(30));
+        fixture.lastSequence++;
+        AtomicInteger queryCount = countEvaluations();
+
+        assertThat(fixture.findQueryGaps(2)).containsExactly(new SequenceSet.Range(101, 102));
+        fixture.simulation.advanceTime(Duration.ofSeconds(2));
+        assertThat(queryCount).hasValue(1);
+    }
+
+    @Test
+    void secondMemberEvaluatesWhatTheFirstLacks() {
+        for (int nodeId : List.of(0, 1, 2)) {
+            fixture.fullDiskNodeId = nodeId;
+            fixture.simulation.advanceTime(Duration.ofSeconds(7));
+            fixture.emitOutputs(100, 1);
+            fixture.simulation.advanceTime(Duration.ofSeconds(5));
+        }
+        AtomicInteger queryCount = countEvaluations();
+
+        assertThat(fixture.findQueryGaps(2)).isEmpty();
+        fixture.simulation.advanceTime(Duration.ofSeconds(2));
+        assertThat(queryCount).hasValue(2);
+    }
+
+    private AtomicInteger countEvaluations() {
+        AtomicInteger queryCount = new AtomicInteger();
+        fixture.stores.values().forEach(store -> store.onQuery = queryCount::incrementAndGet);
+        return queryCount;
     }
 
     /** Node 2 queries while node 1 is slow, and no member has processed the last output. */

@@ -17,6 +17,7 @@ import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.core.util.SequenceSets;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.Simulation;
@@ -137,6 +138,76 @@ class SummaryTest {
         fixture.emitOutputs(100, 38);
 
         assertThat(fixture.getLeaderMetric("deferred_backlog_age_seconds")).isBetween(1.0, 15.0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void formerLeaderProcessesItsSummaries(boolean isOverloaded) {
+        DeferredFixture fixture = createSummarizingFixture(isOverloaded);
+        fixture.emitOutputs(100, 20);
+        fixture.leaderId = 1;
+        fixture.emitOutputs(100, 20);
+        fixture.isOverloaded = false;
+        fixture.awaitTwoCopies(Duration.ofSeconds(5));
+
+        // Both leaders notice the change with their next tick.
+        assertThat(fixture.readCount).isLessThanOrEqualTo(40);
+        assertThat(fixture.sumProcessedCounts()).isBetween(4000L, 4040L);
+    }
+
+    @Test
+    void successorProcessesTheOutputsOfAKilledLeader() {
+        DeferredFixture fixture = createSummarizingFixture(/* isOverloaded= */ true);
+        fixture.emitOutputs(100, 10);
+        fixture.cluster.getMachine(0).kill();
+        fixture.leaderId = 1;
+        fixture.isOverloaded = false;
+
+        fixture.awaitTwoCopies(Duration.ofSeconds(8));
+        assertThat(fixture.readCount).isEqualTo(1000);
+    }
+
+    @Test
+    void newLeaderDoesNotReportProcessedOutputsAsItsBacklog() {
+        DeferredFixture fixture = createSummarizingFixture(/* isOverloaded= */ false);
+        fixture.emitOutputs(100, 10);
+        fixture.awaitTwoCopies(Duration.ofSeconds(5));
+        fixture.leaderId = 1;
+
+        assertThat(fixture.getLeaderMetric("deferred_backlog_items")).isEqualTo(1);
+        fixture.awaitTwoCopies(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void queryFindsTheSummariesOfTheLeader() {
+        DeferredFixture fixture = createSummarizingFixture(/* isOverloaded= */ true);
+        fixture.emitOutputs(100, 1);
+        fixture.lastSequence += 10;
+        assertThat(fixture.querySummaries(2, 51)).isEqualTo(SequenceSets.createRange(51, 101));
+
+        fixture.cluster.getMachine(fixture.leaderId).pause();
+        assertThat(fixture.querySummaries(2, 51).isEmpty()).isTrue();
+    }
+
+    @Test
+    void queryOfManySummariesEndsTheirWait() {
+        DeferredFixture fixture = createSummarizingFixture(/* isOverloaded= */ true);
+        fixture.emitOutputs(100, 5);
+        fixture.querySummaries(2, 491);
+        fixture.simulation.advanceTime(Duration.ofSeconds(1));
+        assertThat(fixture.sumProcessedCounts()).isZero();
+
+        fixture.querySummaries(2, 1);
+        fixture.simulation.advanceTime(Duration.ofSeconds(3));
+        assertThat(fixture.sumProcessedCounts()).isEqualTo(500);
+        assertThat(fixture.readCount).isZero();
+    }
+
+    private static DeferredFixture createSummarizingFixture(boolean isOverloaded) {
+        DeferredFixture fixture = new DeferredFixture(1, /* keepsResults= */ true);
+        fixture.isOverloaded = isOverloaded;
+        fixture.pushesSummaries = true;
+        return fixture;
     }
 
     private void startCluster(long seed, Consumer<SimulatedMachine<?>> configureMachine) {

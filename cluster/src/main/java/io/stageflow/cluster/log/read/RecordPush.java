@@ -68,10 +68,14 @@ public final class RecordPush {
                 (double) hitCount);
     }
 
+    public boolean usesSummaries() {
+        return membership.getMap().formatVersion() >= FormatVersions.SUMMARIES
+                && environment.isEnabled(Mechanism.SUMMARIES);
+    }
+
     /** Returns null unless summaries are in use. The result is thread-safe. */
     public @Nullable Consumer<byte[]> createSummaryConsumer(BodyReference reference, int keyCount) {
-        if (membership.getMap().formatVersion() < FormatVersions.SUMMARIES
-                || !environment.isEnabled(Mechanism.SUMMARIES)) {
+        if (!usesSummaries()) {
             return null;
         }
         return summary -> {
