@@ -87,10 +87,6 @@ final class RangeScheduler {
     /** A former leader has this long to process its summaries. Its successor polls the coverage after 3 s. */
     private static final long HANDOVER_NANOS = Duration.ofSeconds(4).toNanos();
 
-    /** A summary outlasts its range by this time, for a query whose answers from the stores just missed the range. */
-    private static final long SUMMARY_RELEASE_DELAY_NANOS =
-            Duration.ofSeconds(1).toNanos();
-
     /** A range in progress. */
     private static final class Assignment {
         final Range range;
@@ -598,13 +594,7 @@ final class RangeScheduler {
                 .forEach(outcome -> coverage.getMember(outcome.getNodeId()).recordOutcome(outcome));
         failedSequences.removeRange(assignment.range.start(), assignment.range.start() + response.getOutputCount());
         if (response.getOutcomesList().stream().anyMatch(HolderOutcome::hasStatus)) {
-            RangeSummaries summaries = assignment.summaries;
-            long endSequence = assignment.range.start() + response.getOutputCount();
-            context.environment()
-                    .getEventLoop()
-                    .schedule(
-                            SUMMARY_RELEASE_DELAY_NANOS,
-                            () -> summaries.releaseSummaries(context.recordPush(), endSequence));
+            assignment.summaries.scheduleRelease(context, assignment.range.start() + response.getOutputCount());
         }
         assignments.remove(assignment);
         onCreditReturned.run();

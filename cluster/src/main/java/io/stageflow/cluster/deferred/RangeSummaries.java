@@ -5,6 +5,7 @@ import io.stageflow.cluster.keyed.proto.PushedRecord;
 import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.RangeOutput;
+import java.time.Duration;
 import java.util.ArrayDeque;
 
 /**
@@ -13,6 +14,9 @@ import java.util.ArrayDeque;
  */
 final class RangeSummaries {
     static final RangeSummaries NONE = new RangeSummaries();
+
+    /** A summary outlasts its range by this time, for a query whose answers from the stores just missed the range. */
+    private static final long RELEASE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** The adjacent outputs of one body, which end with {@code lastSequence}. */
     private record Use(long lastSequence, ByteString reference) {}
@@ -52,6 +56,14 @@ final class RangeSummaries {
 
     boolean coversMostOutputs() {
         return uses.size() > missingCount;
+    }
+
+    void scheduleRelease(DeferredContext context, long endSequence) {
+        if (!uses.isEmpty()) {
+            context.environment()
+                    .getEventLoop()
+                    .schedule(RELEASE_DELAY_NANOS, () -> releaseSummaries(context.recordPush(), endSequence));
+        }
     }
 
     /** Frees the summaries that no output from {@code endSequence} on needs. */
