@@ -113,6 +113,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 log,
                 log.getRecovery(),
                 stateMachine,
+                keyedClient,
                 attempts,
                 graph);
         mainSource = executor.createSource(graph.source());

@@ -18,6 +18,7 @@ import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.log.StreamRecovery;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.partition.KeyedStateMachine;
+import io.stageflow.cluster.partition.PartitionClient;
 import io.stageflow.cluster.queue.ExecutionContext;
 import io.stageflow.cluster.queue.OutputRouter;
 import io.stageflow.cluster.queue.PartnerClocks;
@@ -58,6 +59,7 @@ public final class GraphExecutor {
             MessageLog log,
             StreamRecovery recovery,
             KeyedStateMachine stateMachine,
+            PartitionClient keyedClient,
             AttemptJournal attempts,
             Graph<?> graph) {
         this.forwarder = forwarder;
@@ -71,7 +73,8 @@ public final class GraphExecutor {
                 log,
                 attempts,
                 requirements,
-                new PartnerClocks(environment, rpc, membership));
+                new PartnerClocks(environment, rpc, membership),
+                stageName -> new PartitionClient(keyedClient, stageName));
         context = new ExecutionContext(environment, log, pipeline, outputs, router);
         source = new DurableSource(context, graph, requirements, new OutcomeReader(environment, membership, groups));
         membership.getPeerHealth().setOverloadSignal(source::isOverloaded);

@@ -93,6 +93,18 @@ public sealed class Flow<T> permits GraphBuilder.SourceFlow, KeyedFlow {
         return addKeyedVertex(name, stage, name, stage.getOutputCodec());
     }
 
+    /** Adds a keyed stage whose calls of {@link KeyedState#emitFeedback} return to it through {@code feedbackStage}. */
+    public KeyedFlow<Void> addKeyedStage(
+            String name, KeyedStage<T> stage, String feedbackName, FeedbackStage<T> feedbackStage) {
+        if (stage instanceof EmittingStage) {
+            throw new IllegalArgumentException("vertex=" + name + " is an EmittingStage, so it cannot have feedback");
+        }
+        KeyedFlow<Void> keyed = addKeyedStage(name, stage);
+        new Flow<>(builder, name, getCodec()).addStatelessStage(feedbackName, feedbackStage, getCodec());
+        builder.edges.add(new Graph.Edge(feedbackName, keyed.vertex, IDENTITY));
+        return keyed;
+    }
+
     /** Adds a keyed stage that reads and writes the state of the keyed stage {@code stateOwner}. */
     public KeyedFlow<Void> addKeyedStage(String name, KeyedStage<T> stage, KeyedFlow<?> stateOwner) {
         stateOwner.checkBuilder(builder);

@@ -210,13 +210,30 @@ public final class Graph<I> {
         return edgesByOrigin.getOrDefault(vertexName, List.of());
     }
 
-    /** Returns the names of the vertices that feed {@code vertex}. */
+    /** Returns the stage through which the keyed stage {@code vertexName} passes items to itself. */
+    public Optional<FeedbackStage<?>> findFeedbackStage(String vertexName) {
+        for (Edge edge : listEdgesFrom(vertexName)) {
+            if (edge.to() instanceof StatelessVertex<?, ?> vertex && vertex.stage() instanceof FeedbackStage<?> stage) {
+                return Optional.of(stage);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Whether {@code vertexName} is a {@link FeedbackStage}. Its edge leads back to an earlier vertex. */
+    public boolean isFeedbackVertex(String vertexName) {
+        return vertices.get(vertexName) instanceof StatelessVertex<?, ?> vertex
+                && vertex.stage() instanceof FeedbackStage;
+    }
+
+    /** Returns the names of the earlier vertices that feed {@code vertex}. */
     public List<String> listPredecessorNames(Vertex vertex) {
         return vertex instanceof DeferredVertex deferred
                 ? List.of(deferred.keyedStageName())
                 : edges.stream()
                         .filter(edge -> edge.to().name().equals(vertex.name()))
                         .map(Edge::fromName)
+                        .filter(name -> !isFeedbackVertex(name))
                         .distinct()
                         .toList();
     }
@@ -228,6 +245,8 @@ public final class Graph<I> {
             case StatelessVertex<?, ?> vertex -> Optional.of(vertex.outputCodec());
             case KeyedVertex<?> vertex
             when vertex.stage() instanceof EmittingStage<?, ?> stage -> Optional.of(stage.getOutputCodec());
+            case KeyedVertex<?> vertex
+            when findFeedbackStage(vertexName).isPresent() -> Optional.of(vertex.inputCodec());
             case null, default -> Optional.empty();
         };
     }

@@ -5,8 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds a {@link Graph}. A stage is added to a {@link Flow} of earlier vertices, so no graph has a cycle. Not
- * thread-safe.
+ * Builds a {@link Graph}. A stage is added to a {@link Flow} of earlier vertices, so the only cycles are those of
+ * {@link FeedbackStage}s. Not thread-safe.
  */
 public final class GraphBuilder {
     final List<Graph.Vertex> vertices = new ArrayList<>();

@@ -17,6 +17,15 @@ public interface KeyDirectory {
      */
     CompletableFuture<List<String>> listKeys(int partitionId, int partitionCount, @Nullable String previousKey);
 
+    /**
+     * Returns the next keys that have {@code mark}, in the order of {@link #listKeys}, from the partitions that this
+     * node leads. The last page is empty. It asks no other node, so during an election or a split no node may list a
+     * key, or two may.
+     */
+    default CompletableFuture<List<String>> listMarkedKeys(String mark, @Nullable String previousKey) {
+        throw new UnsupportedOperationException("this directory has no marks");
+    }
+
     /** Returns the partitions whose periodic work this node does. Each belongs to one of its members. */
     List<Integer> listAssignedPartitionIds();
 }

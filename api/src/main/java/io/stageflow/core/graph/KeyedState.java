@@ -26,6 +26,19 @@ public interface KeyedState extends KeyedView, KeyValueTransaction {
     }
 
     /**
+     * Passes {@code item}, encoded by this stage's input codec, to its {@link FeedbackStage}. The item takes over this
+     * key's reference to {@code body}, and returns it to {@link KeyedStage#applyItem}.
+     */
+    default void emitFeedback(byte[] item, BodyReference body) {
+        throw new UnsupportedOperationException("this state belongs to no graph");
+    }
+
+    /** Sets or clears a {@linkplain #hasMark mark} of this key. */
+    default void setMark(String mark, boolean isSet) {
+        throw new UnsupportedOperationException("this state belongs to no graph");
+    }
+
+    /**
      * Sets the result of the request from which this call's item descends; see {@link Upload#commitTracked}. The first
      * result counts. The call has no effect if the request awaits none.
      */

@@ -15,6 +15,15 @@ public interface KeyedView extends KeyValueReader {
         return 1;
     }
 
+    /**
+     * Whether {@link KeyedState#setMark} has set {@code mark} for this key, in any stage. Unlike the lookup of an
+     * absent entry, this rarely reads the disk for a key without the mark. {@link KeyDirectory#listMarkedKeys} finds
+     * the keys.
+     */
+    default boolean hasMark(String mark) {
+        return false;
+    }
+
     /** Returns the value that {@link KeyedState#putValue} stored under {@code name}. */
     default <T> Optional<T> findValue(String name, Codec<T> codec) {
         byte[] bytes = get(Graph.checkUnicode(name).getBytes(UTF_8));

@@ -12,7 +12,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,6 +31,7 @@ public final class InMemoryPartition<T> implements KeyedClient {
     /** The state of one key, which stages may share. */
     static final class KeyEntries {
         private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+        private final Set<String> marks = new TreeSet<>();
         private CompletableFuture<Void> nextChange = new CompletableFuture<>();
 
         void notifyWatchers() {
@@ -110,6 +113,16 @@ public final class InMemoryPartition<T> implements KeyedClient {
         }
     }
 
+    /** Returns all keys that have {@code mark}, sorted. */
+    public List<String> listMarkedKeys(String mark) {
+        synchronized (runtime) {
+            return states.keySet().stream()
+                    .filter(key -> new State(key, _ -> {}).hasMark(mark))
+                    .sorted()
+                    .toList();
+        }
+    }
+
     public List<Release> listReleases() {
         synchronized (runtime) {
             return List.copyOf(releases);
@@ -156,6 +169,11 @@ public final class InMemoryPartition<T> implements KeyedClient {
         }
     }
 
+    /** Answers {@code query} even if the partition is unavailable. The caller holds the runtime's monitor. */
+    byte[] answerQuery(String key, byte[] query) {
+        return vertex.stage().runQuery(new State(key, _ -> {}), query);
+    }
+
     Map<byte[], byte[]> copyEntries(String key) {
         synchronized (runtime) {
             return new TreeMap<>(new State(key, _ -> {}).entries);
@@ -196,6 +214,22 @@ public final class InMemoryPartition<T> implements KeyedClient {
         public void emitEncodedItem(String itemKey, byte[] item) {
             emittedItems.add(new EmittedItem(Graph.checkKey(itemKey), item));
             runtime.queueEmittedItem(vertex.name(), itemKey, item, resultConsumer);
+        }
+
+        @Override
+        public void emitFeedback(byte[] item, BodyReference body) {
+            emittedItems.add(new EmittedItem(key, Graph.checkItemSize(item)));
+            runtime.queueFeedback(vertex, key, item, body, resultConsumer);
+        }
+
+        @Override
+        public boolean hasMark(String mark) {
+            return stored.marks.contains(mark);
+        }
+
+        @Override
+        public void setMark(String mark, boolean isSet) {
+            var _ = isSet ? stored.marks.add(mark) : stored.marks.remove(mark);
         }
 
         @Override

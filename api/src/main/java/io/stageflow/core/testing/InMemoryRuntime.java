@@ -4,6 +4,7 @@ import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.FeedbackStage;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.RequestOutcome;
@@ -43,6 +44,9 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
     private final Map<List<String>, FirstRequest> firstRequestsByIdempotencyKey = new HashMap<>();
     private final Queue<Runnable> pendingSteps = new ArrayDeque<>();
     private final List<Body> bodies = new ArrayList<>();
+    private final Map<BodyReference, Request<byte[]>> encodedRequests = new HashMap<>();
+    private final Queue<Runnable> heldFeedback = new ArrayDeque<>();
+    private boolean holdsFeedback;
     private final Map<Integer, RuntimeException> readFailures = new ConcurrentHashMap<>();
 
     private final Map<String, BiConsumer<Object, Object>> outputListeners = new HashMap<>();
@@ -203,7 +207,9 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
         }
         List<byte[]> results = new ArrayList<>();
         Consumer<byte[]> resultConsumer = options != null && options.awaitsResult() ? results::add : _ -> {};
-        routeOutput(source.name(), source.codec().encode(request.input()), request.keys(), reference, resultConsumer);
+        byte[] input = source.codec().encode(request.input());
+        encodedRequests.put(reference, new Request<>(request.keys(), input, request.body()));
+        routeOutput(source.name(), input, request.keys(), reference, resultConsumer);
         runPendingSteps();
         RequestOutcome outcome = new RequestOutcome(requestId, results.isEmpty() ? null : results.getFirst(), false);
         if (idempotencyKey != null) {
@@ -217,6 +223,32 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
         if (!graph.listEdgesFrom(stageName).isEmpty()) {
             pendingSteps.add(() -> routeOutput(stageName, item, List.of(key), BodyReference.EMPTY, resultConsumer));
         }
+    }
+
+    /** While {@code holdsFeedback}, items wait before their {@link FeedbackStage}, as they do briefly in a cluster. */
+    public synchronized void setHoldsFeedback(boolean holdsFeedback) {
+        this.holdsFeedback = holdsFeedback;
+        while (!holdsFeedback && !heldFeedback.isEmpty()) {
+            pendingSteps.add(heldFeedback.remove());
+        }
+        runPendingSteps();
+    }
+
+    @SuppressWarnings("unchecked") // Flow has matched the type of the feedback stage to that of its keyed stage.
+    <T> void queueFeedback(
+            Graph.KeyedVertex<T> vertex, String key, byte[] item, BodyReference body, Consumer<byte[]> resultConsumer) {
+        graph.findFeedbackStage(vertex.name())
+                .ifPresent(stage -> (holdsFeedback ? heldFeedback : pendingSteps).add(() -> {
+                    Request<byte[]> request =
+                            encodedRequests.getOrDefault(body, new Request<>(List.of(), new byte[0], new byte[0]));
+                    byte[] queryResult = getKeyedClient(vertex.name()).answerQuery(key, stage.createQuery());
+                    T completed = ((FeedbackStage<T>) stage)
+                            .completeItem(
+                                    Codec.decodeTrusted(vertex.inputCodec()::decode, item),
+                                    new FeedbackStage.Context(key, queryResult, request.keys(), request.input()));
+                    routeOutput(
+                            vertex.name(), vertex.inputCodec().encode(completed), List.of(key), body, resultConsumer);
+                }));
     }
 
     void runPendingSteps() {

@@ -85,15 +85,23 @@ final class ItemApplier {
             }
         }
         for (ForwardedRecord record : batch.getForwarded().getRecordsList()) {
-            if (!canApplyItems(transaction, List.of(record.getKey()), record.getItems(), isReplay)) {
+            boolean ignoresBounds = isReplay || isFeedback(batch.getForwarded().getPosition(), record.getItems());
+            if (!canApplyItems(transaction, List.of(record.getKey()), record.getItems(), ignoresBounds)) {
                 return false;
             }
         }
         return true;
     }
 
+    /** Feedback drains the output queue of its own stage, so it must not wait for room there. */
+    private static boolean isFeedback(ItemPosition origin, RoutedItems routed) {
+        return origin.getKind() == ItemKind.VERTEX_OUTPUT
+                && routed.getItemsCount() == 1
+                && routed.getItems(0).getPosition().getVertexName().equals(origin.getVertexName());
+    }
+
     private static boolean canApplyItems(
-            StageTransaction transaction, List<String> keys, RoutedItems routed, boolean isReplay) {
+            StageTransaction transaction, List<String> keys, RoutedItems routed, boolean ignoresBounds) {
         for (GraphItem item : routed.getItemsList()) {
             if (item.getPosition().getKind() != ItemKind.KEYED_INPUT) {
                 continue;
@@ -101,8 +109,9 @@ final class ItemApplier {
             String stageName = item.getPosition().getVertexName();
             for (String key : keys) {
                 boolean hasRoom = keepsKey(item, key)
-                        ? transaction.hasStage(stageName) && (isReplay || !transaction.isOutputQueueFull(stageName))
-                        : isReplay || !OutboxTable.isFull(transaction.partition, item.getPosition());
+                        ? transaction.hasStage(stageName)
+                                && (ignoresBounds || !transaction.isOutputQueueFull(stageName))
+                        : ignoresBounds || !OutboxTable.isFull(transaction.partition, item.getPosition());
                 if (!hasRoom) {
                     return false;
                 }
@@ -269,13 +278,8 @@ final class ItemApplier {
             nextLineage =
                     lineage.toBuilder().clearResultKey().clearResultToken().build();
         }
-        for (GraphItem item : state.emittedItems) {
-            addToOutbox(
-                    transaction,
-                    PendingItem.newBuilder()
-                            .setItem(item)
-                            .setLineage(nextLineage)
-                            .build());
+        for (PendingItem.Builder item : state.emittedItems) {
+            addToOutbox(transaction, item.setLineage(nextLineage).build());
         }
     }
 

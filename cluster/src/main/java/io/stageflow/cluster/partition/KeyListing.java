@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 record KeyListing(RaftGroups groups, Partitioning partitioning, int rangeId, int rangeCount) {
-    private static final Comparator<String> STORED_ORDER = Comparator.comparing(
+    static final Comparator<String> STORED_ORDER = Comparator.comparing(
             key -> key.getBytes(UTF_8),
             Comparator.<byte[]>comparingInt(bytes -> bytes.length).thenComparing(Arrays::compareUnsigned));
 

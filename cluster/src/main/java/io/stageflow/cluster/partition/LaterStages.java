@@ -17,7 +17,7 @@ public final class LaterStages {
             Set<String> names = new TreeSet<>();
             for (Graph.Edge edge : graph.listEdgesFrom(vertex.name())) {
                 names.addAll(namesByVertex.getOrDefault(edge.to().name(), Set.of()));
-                if (edge.to() instanceof Graph.KeyedVertex) {
+                if (edge.to() instanceof Graph.KeyedVertex && !graph.isFeedbackVertex(vertex.name())) {
                     names.add(edge.to().name());
                 }
             }

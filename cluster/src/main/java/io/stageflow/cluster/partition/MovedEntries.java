@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class MovedEntries {
     /** The tables that both halves need. The handover copies them. */
     static final List<Integer> SHARED_TABLES =
-            List.of(3, 4, 5, 7, 8, 10, 11, 15, 20, 21, 28, 29, 33, 34, 35, 36, 39, 40);
+            List.of(3, 4, 5, 7, 8, 10, 11, 15, 20, 21, 28, 29, 33, 34, 35, 36, 39, 40, (int) MarkTable.BITMAP_TABLE);
 
     static final byte CHANGE_TABLE = 41;
 

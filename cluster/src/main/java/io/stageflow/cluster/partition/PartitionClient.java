@@ -39,6 +39,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Commands and queries of one keyed stage, from any thread. */
@@ -46,6 +47,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration REROUTE_DELAY = Duration.ofMillis(100);
+    private static final int MARKED_KEY_PAGE_SIZE = 64;
     private static final long MAX_REROUTE_COUNT = TIMEOUT.dividedBy(REROUTE_DELAY);
 
     private final EventLoop eventLoop;
@@ -201,6 +203,20 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
                         map.getGroupCopyset(partitionId).nodeIds().get(partitionId % Placement.COPYSET_SIZE) == nodeId)
                 .boxed()
                 .toList();
+    }
+
+    @Override
+    public CompletableFuture<List<String>> listMarkedKeys(String mark, @Nullable String previousKey) {
+        return CompletableFuture.supplyAsync(
+                () -> groups.listLocalGroups().stream()
+                        .filter(groupId -> groupId != ClusterMap.MAP_GROUP_ID && groups.isLocalLeader(groupId))
+                        .flatMap(groupId -> Stream.ofNullable(groups.getLocalState(groupId)))
+                        .flatMap(state -> MarkTable.listKeys(state, mark, previousKey, MARKED_KEY_PAGE_SIZE).stream())
+                        .distinct()
+                        .sorted(KeyListing.STORED_ORDER)
+                        .limit(MARKED_KEY_PAGE_SIZE)
+                        .toList(),
+                eventLoop);
     }
 
     @Override

@@ -29,6 +29,11 @@ class PrefixedView extends PrefixedReader implements KeyedView {
     }
 
     @Override
+    public boolean hasMark(String mark) {
+        return MarkTable.hasMark(partition, mark, key);
+    }
+
+    @Override
     public long getReplayCount() {
         return PartitionLayout.readNumber(partition, PartitionLayout.REPLAY_COUNT_KEY);
     }

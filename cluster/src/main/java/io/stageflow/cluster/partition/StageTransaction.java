@@ -119,7 +119,7 @@ final class StageTransaction {
 
     /** Buffers the changes of one call. */
     final class KeyState extends PrefixedView implements KeyedState {
-        final List<GraphItem> emittedItems = new ArrayList<>();
+        final List<PendingItem.Builder> emittedItems = new ArrayList<>();
 
         @Nullable
         ByteString result;
@@ -170,11 +170,26 @@ final class StageTransaction {
 
         @Override
         public void emitEncodedItem(String key, byte[] item) {
-            emittedItems.add(GraphItem.newBuilder()
-                    .setPosition(ItemApplier.createOutputPosition(stageName))
-                    .setKey(Graph.checkUnicode(applyFormerEncoding(key)))
-                    .setValue(ByteString.copyFrom(item))
-                    .build());
+            addEmittedItem(Graph.checkUnicode(applyFormerEncoding(key)), item, BodyReference.EMPTY);
+        }
+
+        @Override
+        public void emitFeedback(byte[] item, BodyReference body) {
+            addEmittedItem(getKey(), Graph.checkItemSize(item), body);
+        }
+
+        private void addEmittedItem(String key, byte[] item, BodyReference body) {
+            emittedItems.add(PendingItem.newBuilder()
+                    .setItem(GraphItem.newBuilder()
+                            .setPosition(ItemApplier.createOutputPosition(stageName))
+                            .setKey(key)
+                            .setValue(ByteString.copyFrom(item)))
+                    .setBodyReference(ByteString.copyFrom(body.encoded())));
+        }
+
+        @Override
+        public void setMark(String mark, boolean isSet) {
+            MarkTable.setMark(writes, Graph.checkKey(mark), getKey(), isSet);
         }
 
         @Override

@@ -34,6 +34,7 @@
  * 32 stateName key entryKey           -> a value of another state
  * 32 "" key                           -> the value of a row of the archive's catalog
  * 32 "" key release                   -> that release
+ * 32 "\0"+mark key                    -> nothing: the key has this mark
  * 33 vertexName kind(1)               -> OutboxQueue
  * 34 vertexName kind(1) target(4)     -> OutboxChannel
  * 35 vertexName kind(1) target(4) sequence(8) -> PendingItem
@@ -43,6 +44,7 @@
  * 39                                  -> time before which no outcome expires (8)
  * 40                                  -> last number of a failed item (8)
  * 41 number(8)                        -> EntryChange, for the child of a split
+ * 44 pageIndex(1)                     -> 4,096 bytes of the bitmap of marks: see MarkTable
  * 30                                  -> time of the last Restore (8)
  * }</pre>
  *

@@ -18,6 +18,7 @@ import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.Priority;
@@ -27,6 +28,7 @@ import io.stageflow.core.stage.GraphTraversal.StageCaller;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -45,6 +47,9 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
     /** Room for the stage name and the key of an item of the largest size. */
     private static final int MAX_ROUTING_BYTES = 4096;
 
+    /** A load keeps the bodies of its feedback only until the stage has run, so it may hold more of those. */
+    private static final int BODY_BYTES_PER_COUNTED_BYTE = 8;
+
     private final EventLoop eventLoop;
     private final Graph<?> graph;
     private final StatelessPipeline pipeline;
@@ -52,6 +57,7 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
     private final AttemptJournal attempts;
     private final StageRequirements requirements;
     private final PartnerClocks clocks;
+    private final Function<String, KeyedClient> keyedClients;
 
     public OutputRouter(
             EventLoop eventLoop,
@@ -60,7 +66,8 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
             MessageLog log,
             AttemptJournal attempts,
             StageRequirements requirements,
-            PartnerClocks clocks) {
+            PartnerClocks clocks,
+            Function<String, KeyedClient> keyedClients) {
         this.eventLoop = eventLoop;
         this.graph = graph;
         this.pipeline = pipeline;
@@ -68,6 +75,7 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
         this.attempts = attempts;
         this.requirements = requirements;
         this.clocks = clocks;
+        this.keyedClients = keyedClients;
     }
 
     /** Never fails. Stops retrying stages once a takeover has finished {@code messageId}. */
@@ -129,14 +137,17 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
         }
         long endSequence = attempts.selectEndSequence(channelName, startSequence, startSequence + items.size());
         boolean usesFallback = attempts.isFatal(channelName, startSequence);
+        FeedbackInputs feedback = graph.findFeedbackStage(position.getVertexName())
+                .map(stage -> new FeedbackInputs(stage, keyedClients.apply(position.getVertexName())))
+                .orElse(null);
         Function<UnaryOperator<StageCaller>, CompletableFuture<List<RoutedItems>>> task =
-                callerDecorator -> load.routeItems(
-                        (int) (endSequence - startSequence),
-                        index -> routePendingItem(
-                                items.get(index),
-                                usesFallback,
-                                () -> !load.isRetained(index),
-                                caller -> measureInputs(load, index, callerDecorator.apply(caller))));
+                callerDecorator -> load.routeItems((int) (endSequence - startSequence), index -> {
+                    UnaryOperator<StageCaller> decorator =
+                            caller -> measureInputs(load, index, callerDecorator.apply(caller));
+                    return feedback == null
+                            ? routePendingItem(items.get(index), usesFallback, () -> !load.isRetained(index), decorator)
+                            : routeFeedback(items.get(index), feedback, usesFallback, load, index, decorator);
+                });
         boolean callsStages = graph.listEdgesFrom(position.getVertexName()).stream()
                 .anyMatch(edge -> edge.to() instanceof Graph.StatelessVertex);
         if (!callsStages) {
@@ -161,6 +172,36 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
                         routeEncodedOutput(vertexName, value, content, usesFallback, isFinished, callerDecorator))
                 .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
                         ? CompletableFuture.completedFuture(createFailedItem(vertexName, value, failure))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** An item whose body is lost takes the fallback, so that its key still gets it. */
+    private CompletableFuture<RoutedItems> routeFeedback(
+            PendingItem pending,
+            FeedbackInputs feedback,
+            boolean usesFallback,
+            ChannelLoad load,
+            int index,
+            UnaryOperator<StageCaller> callerDecorator) {
+        GraphItem item = pending.getItem();
+        BiFunction<RecordContent, Boolean, CompletableFuture<RoutedItems>> route = (content, skipsStage) -> {
+            load.addBytes(index, content.tail().length / BODY_BYTES_PER_COUNTED_BYTE);
+            return feedback.runQuery(item.getKey())
+                    .thenCompose(queryResult -> routeEncodedOutput(
+                            item.getPosition().getVertexName(),
+                            item.getValue(),
+                            content,
+                            skipsStage,
+                            () -> !load.isRetained(index),
+                            caller -> feedback.completeInputs(
+                                    item.getKey(), queryResult, content, callerDecorator.apply(caller))));
+        };
+        var _ = feedback.runQuery(item.getKey()); // It overlaps with the read.
+        return log.readContent(new BodyReference(pending.getBodyReference().toByteArray()), Priority.ACCEPTED)
+                .thenCompose(content -> route.apply(content, usesFallback))
+                .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
+                        ? log.readContent(BodyReference.EMPTY, Priority.ACCEPTED)
+                                .thenCompose(empty -> route.apply(empty, true))
                         : CompletableFuture.failedFuture(failure));
     }
 

@@ -34,8 +34,13 @@ public final class StatelessPipeline {
                     environment.createBlockingExecutor("stage-" + vertex.name(), StageRunner.MAX_BLOCKING_THREAD_COUNT);
             StageRunner.Executors executors = new StageRunner.Executors(
                     environment.getEventLoop(), environment.getWorkers(), blocking, environment::halt);
+            // The loads of its outboxes already bound what a feedback stage holds.
             long capacityBytes = MemoryShare.STAGE_QUEUES.getBytes(environment)
-                    / graph.statelessVertices().size();
+                    / Math.max(
+                            1,
+                            graph.statelessVertices().stream()
+                                    .filter(other -> !graph.isFeedbackVertex(other.name()))
+                                    .count());
             StageRunner<Object, Object> runner = new StageRunner<>(
                     vertex.name(), vertex.stage(), executors, capacityBytes, environment.getMetrics());
             queues.add(new DistributedQueue<>(
