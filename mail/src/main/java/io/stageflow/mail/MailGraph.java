@@ -2,11 +2,13 @@ package io.stageflow.mail;
 
 import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.FeedbackStage;
 import io.stageflow.core.graph.Flow;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.GraphBuilder;
 import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.mail.filter.FilterStage;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.MailboxCommand;
@@ -24,6 +26,7 @@ public final class MailGraph {
     public static final String SCORE_STAGE = "score";
     public static final String ATTACHMENT_STAGE = "attachments";
     public static final String MAILBOX_STAGE = "mailbox-write";
+    public static final String FILTER_STAGE = "filter";
     public static final String INDEX_STAGE = "index";
 
     public static final Codec<Envelope> ENVELOPE = Codec.of(Envelope::toByteArray, Envelope::parseFrom);
@@ -36,7 +39,13 @@ public final class MailGraph {
             StatelessStage<Envelope, Delivery> scoreStage,
             KeyedStage<Delivery> mailboxStage,
             BatchedDeferredStage indexStage) {
-        return createGraph(null, _ -> false, scoreStage, mailboxStage, indexStage);
+        return createGraph(
+                null,
+                _ -> false,
+                scoreStage,
+                mailboxStage,
+                new FilterStage("localhost", '/', /* canSend= */ true),
+                indexStage);
     }
 
     /**
@@ -47,6 +56,7 @@ public final class MailGraph {
             Predicate<Envelope> needsScan,
             StatelessStage<Envelope, Delivery> scoreStage,
             KeyedStage<Delivery> mailboxStage,
+            FeedbackStage<Delivery> filterStage,
             BatchedDeferredStage indexStage) {
         GraphBuilder graph = new GraphBuilder();
         var received = graph.addSource(RECEIVE_STAGE, ENVELOPE);
@@ -63,7 +73,7 @@ public final class MailGraph {
                 .map(Envelope::getMailboxCommand, Codec.of(MailboxCommand::toByteArray, MailboxCommand::parseFrom))
                 .addStatelessStage(ATTACHMENT_STAGE, new AttachmentStage(), DELIVERY);
         scored.merge(uploaded)
-                .addKeyedStage(MAILBOX_STAGE, new RegistryStage<>(mailboxStage))
+                .addKeyedStage(MAILBOX_STAGE, new RegistryStage<>(mailboxStage), FILTER_STAGE, filterStage)
                 .addDeferredStage(INDEX_STAGE, indexStage);
         return graph.build(received)
                 .withSourceSelector(envelope -> envelope.hasMailboxCommand() ? APPEND_STAGE : RECEIVE_STAGE);

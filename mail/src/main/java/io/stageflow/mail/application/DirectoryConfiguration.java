@@ -29,7 +29,7 @@ final class DirectoryConfiguration {
 
     private final BiFunction<Services<?>, AccountRegistry, UserDirectory> directoryStarter;
 
-    DirectoryConfiguration(Settings settings, Path dataDirectory) {
+    DirectoryConfiguration(Settings settings, Path dataDirectory, boolean canForward) {
         Type type = settings.require("directory.type", Settings.createEnumParser(Type.class));
         if (type == Type.SYNTHETIC) {
             UserDirectory directory = new SyntheticDirectory(
@@ -41,7 +41,8 @@ final class DirectoryConfiguration {
         }
         Set<String> names = settings.require(
                 "directory.domains", _ -> Set.copyOf(settings.getList("directory.domains", name -> name)));
-        LocalDomains domains = settings.require("directory.postmaster", address -> new LocalDomains(names, address));
+        LocalDomains domains =
+                settings.require("directory.postmaster", address -> new LocalDomains(names, address, canForward));
         UserStore store = type == Type.LDAP
                 ? createLdapStore(settings)
                 : settings.require(

@@ -10,6 +10,7 @@ import io.stageflow.mail.proto.KeyCursor;
 import io.stageflow.mail.proto.MailboxImage;
 import io.stageflow.mail.proto.MessagePageRequest;
 import io.stageflow.mail.proto.RegisterImages;
+import io.stageflow.mail.proto.ScriptImage;
 import io.stageflow.mail.proto.SubscriptionImage;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.admin.NodeOperations;
@@ -73,6 +74,10 @@ record LifecycleRoutes(AdminServer server, MailboxInventory inventory, RestoreTa
                         .toByteArray());
         server.addBinaryRoute("/restore/subscriptions", request -> {
             target.restoreSubscriptions(SubscriptionImage.parseFrom(request));
+            return NO_RESPONSE;
+        });
+        server.addBinaryRoute("/restore/scripts", request -> {
+            target.restoreScripts(ScriptImage.parseFrom(request));
             return NO_RESPONSE;
         });
         server.addBinaryRoute("/restore/batch", request -> {

@@ -7,6 +7,7 @@ import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.imap.ImapResources;
 import io.stageflow.mail.imap.ImapServer;
 import io.stageflow.mail.imap.ImapSettings;
+import io.stageflow.mail.imap.ImapSettings.Protocol;
 import io.stageflow.mail.imap.KnownClientStore;
 import io.stageflow.mail.imap.LoginThrottle;
 import io.stageflow.mail.lifecycle.MailboxInventory;
@@ -48,6 +49,7 @@ public final class MailApplication implements Application<Envelope> {
     private final Path migrationDirectory;
     private final List<RetentionRule> retentionRules;
     private final DirectoryConfiguration directoryConfiguration;
+    private final FilterConfiguration filters;
 
     private final ScoreStage scoreStage;
     private final @Nullable ExternalScanStage scanStage;
@@ -63,8 +65,14 @@ public final class MailApplication implements Application<Envelope> {
         receiver = ReceiverConfiguration.readSettings(settings, nodeSettings);
         char delimiter = settings.find("imap.hierarchy_delimiter", MailApplication::parseDelimiter)
                 .orElse('/');
-        imapListeners.add(settings.require("imap.listen", value -> createImapSettings(value, false, delimiter)));
-        settings.find("imap.tls_listen", value -> createImapSettings(value, true, delimiter))
+        filters = FilterConfiguration.readSettings(
+                settings, receiver.smtpSettings().hostname(), delimiter);
+        imapListeners.add(
+                settings.require("imap.listen", value -> createImapSettings(value, false, delimiter, Protocol.IMAP)));
+        settings.find("imap.tls_listen", value -> createImapSettings(value, true, delimiter, Protocol.IMAP))
+                .ifPresent(imapListeners::add);
+        Protocol manageSieve = filters.canSend() ? Protocol.MANAGE_SIEVE_WITH_SMARTHOST : Protocol.MANAGE_SIEVE;
+        settings.find("managesieve.listen", value -> createImapSettings(value, false, delimiter, manageSieve))
                 .ifPresent(imapListeners::add);
         maxImapConnectionCount = settings.find(
                         "imap.max_connections", ReceiverConfiguration.createConnectionCountParser())
@@ -76,7 +84,7 @@ public final class MailApplication implements Application<Envelope> {
         if (retentionRules.stream().map(RetentionRule::folderName).distinct().count() < retentionRules.size()) {
             throw settings.createError("retention", "a folder has two rules");
         }
-        directoryConfiguration = new DirectoryConfiguration(settings, nodeSettings.dataDirectory());
+        directoryConfiguration = new DirectoryConfiguration(settings, nodeSettings.dataDirectory(), filters.canSend());
         scoreStage = ScannerConfiguration.createScoreStage(
                 settings, receiver.smtpSettings().hostname());
         scanStage = ScannerConfiguration.createScanStage(
@@ -92,7 +100,7 @@ public final class MailApplication implements Application<Envelope> {
         return value.charAt(0);
     }
 
-    private ImapSettings createImapSettings(String address, boolean usesImplicitTls, char delimiter)
+    private ImapSettings createImapSettings(String address, boolean usesImplicitTls, char delimiter, Protocol protocol)
             throws IOException {
         SmtpSettings smtp = receiver.smtpSettings();
         return new ImapSettings(
@@ -100,7 +108,8 @@ public final class MailApplication implements Application<Envelope> {
                 smtp.maxMessageSizeBytes(),
                 usesImplicitTls,
                 smtp.loadBalancers(),
-                delimiter);
+                delimiter,
+                protocol);
     }
 
     @Override
@@ -115,6 +124,7 @@ public final class MailApplication implements Application<Envelope> {
                 envelope -> scanStage != null && scanStage.needsScan(envelope),
                 scoreStage,
                 new MailboxStage(),
+                filters.stage(),
                 indexStage);
     }
 
@@ -130,11 +140,12 @@ public final class MailApplication implements Application<Envelope> {
                 registry,
                 services.runtime().getDeferredClient(MailGraph.INDEX_STAGE)::rebuildLocalStore);
         UserDirectory directory = directoryConfiguration.startDirectory(services, registry);
+        filters.startServices(services);
         new TraceRoutes(services, directory).addRoutes();
         MailEventLog events = new MailEventLog(getEventDirectory());
         EventRoutes.addRoutes(events, nodeSettings.erasurePeriod(), services.adminServer(), services.operations());
         smtpServer = receiver.startServer(services, directory, events, certificate::getContext, stopActions);
-        new MigrationRoutes(migrationDirectory, services.runtime(), directory)
+        new MigrationRoutes(migrationDirectory, services.runtime(), directory, filters.canSend())
                 .addRoutes(services.adminServer(), services.operations());
         MailboxInventory inventory = new MailboxInventory(
                 services.keys(),

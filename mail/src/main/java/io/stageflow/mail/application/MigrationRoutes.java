@@ -27,6 +27,7 @@ public record MigrationRoutes(
         Path rootDirectory,
         GraphRuntime<Envelope> runtime,
         UserDirectory directory,
+        boolean canSend,
         Cache<String, ImportRun> importsByQuery,
         Cache<String, ExportRun> exportsByQuery) {
     /** Shorter than the client's timeout. The client repeats a request that is not complete. */
@@ -37,11 +38,12 @@ public record MigrationRoutes(
     /** The response; {@code directory} is the absolute path on the node. */
     public record Result(String directory, TransferProgress progress) {}
 
-    MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime, UserDirectory directory) {
+    MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime, UserDirectory directory, boolean canSend) {
         this(
                 rootDirectory,
                 runtime,
                 directory,
+                canSend,
                 Caffeine.newBuilder().expireAfterWrite(RUN_TIMEOUT).build(),
                 Caffeine.newBuilder().expireAfterWrite(RUN_TIMEOUT).build());
     }
@@ -84,6 +86,7 @@ public record MigrationRoutes(
                 ? null
                 : Objects.requireNonNullElseGet(importsByQuery.asMap().remove(key), ImportRun::new);
         TransferProgress progress = new MaildirImporter(runtime, mailbox, readImportOptions(exchange), mayContinue, run)
+                .setCanSend(canSend)
                 .importMailbox(maildir);
         if (run != null && !progress.isComplete()) {
             importsByQuery.put(key, run);

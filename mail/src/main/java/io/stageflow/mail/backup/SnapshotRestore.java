@@ -15,6 +15,7 @@ import io.stageflow.mail.proto.MailboxImage;
 import io.stageflow.mail.proto.MessageImage;
 import io.stageflow.mail.proto.RestoreBatch;
 import io.stageflow.mail.proto.RestoreProgress;
+import io.stageflow.mail.proto.ScriptImage;
 import io.stageflow.mail.proto.SubscriptionImage;
 import io.stageflow.mail.registry.AccountRegistry;
 import java.io.ByteArrayOutputStream;
@@ -211,6 +212,16 @@ public record SnapshotRestore(
                         "/restore/subscriptions",
                         subscriptions.toBuilder().addDeletedImports(progress).build());
             }
+        }
+        // These come last, because a script could create a folder whose restore has not begun.
+        if (image.hasScripts()) {
+            client.sendMessage(
+                    "/restore/scripts",
+                    ScriptImage.newBuilder()
+                            .setMailbox(targetMailbox)
+                            .setScripts(image.getScripts())
+                            .setNamePrefix(namePrefix.replace('/', ' '))
+                            .build());
         }
     }
 

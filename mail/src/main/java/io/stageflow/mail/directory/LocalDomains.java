@@ -18,7 +18,15 @@ public final class LocalDomains {
 
     private final String postmasterAddress;
 
+    /** Whether an alias may have targets in other domains. */
+    final boolean canForward;
+
     public LocalDomains(Set<String> names, String postmasterAddress) {
+        this(names, postmasterAddress, /* canForward= */ false);
+    }
+
+    public LocalDomains(Set<String> names, String postmasterAddress, boolean canForward) {
+        this.canForward = canForward;
         for (String name : names) {
             if (name.matches(".*[\\s;@\"].*")) {
                 throw new IllegalArgumentException(

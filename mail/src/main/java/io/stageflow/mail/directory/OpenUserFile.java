@@ -43,8 +43,12 @@ record OpenUserFile(Path path, FileChannel channel, BasicFileAttributes attribut
 
     /** Identifies the inputs of an index. */
     long computeFingerprint(LocalDomains domains) {
-        return MurmurHash2.hash64("%s %s %s"
-                .formatted(formatAttributes(attributes), domains.getSortedNames(), domains.getPostmasterAddress()));
+        return MurmurHash2.hash64((domains.canForward ? "forward " : "")
+                + "%s %s %s"
+                        .formatted(
+                                formatAttributes(attributes),
+                                domains.getSortedNames(),
+                                domains.getPostmasterAddress()));
     }
 
     /** Reads from the start. Closing the reader closes this file. */

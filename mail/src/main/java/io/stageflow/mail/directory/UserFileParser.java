@@ -2,6 +2,7 @@ package io.stageflow.mail.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stageflow.mail.mime.AddressLists;
 import io.stageflow.mail.proto.DirectoryEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,7 @@ final class UserFileParser {
                 DirectoryEntry.newBuilder().setAddress(parseAddress(fields.get(1), domains, isAlias));
         List<String> values = fields.subList(2, fields.size());
         if (isAlias) {
-            values.forEach(target -> entry.addTargets(parseAddress(target, domains, false)));
+            values.forEach(target -> entry.addTargets(parseTarget(target, domains)));
             return entry;
         }
         List<String> idFields =
@@ -112,6 +113,18 @@ final class UserFileParser {
     /** No field contains a quote: the quotes around a local part are insignificant too. */
     private static String removeQuotes(String token) {
         return token.replace("\"", "");
+    }
+
+    private static String parseTarget(String field, LocalDomains domains) {
+        String address = Addresses.normalizeAddress(field);
+        if (domains.containsAddress(address) || !AddressLists.isPlainAddress(address)) {
+            return parseAddress(field, domains, false);
+        }
+        if (!domains.canForward) {
+            throw new IllegalArgumentException(
+                    "%s is not in one of the configured domains, and smtp.smarthost is not set".formatted(address));
+        }
+        return address;
     }
 
     private static String parseAddress(String field, LocalDomains domains, boolean allowsCatchAll) {

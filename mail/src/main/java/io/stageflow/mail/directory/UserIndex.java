@@ -2,6 +2,7 @@ package io.stageflow.mail.directory;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.core.graph.Codec;
+import io.stageflow.mail.mailbox.Filters;
 import io.stageflow.mail.proto.DirectoryEntry;
 import io.stageflow.mail.proto.UserIndexSummary;
 import java.io.BufferedOutputStream;
@@ -156,7 +157,7 @@ final class UserIndex implements AutoCloseable {
                     .putLong(SUMMARY_POINTER_OFFSET, summaryOffset);
             UserIndex index = new UserIndex(arena, file);
             index.streamRecordOffsets().forEach(index::insertRecord);
-            index.streamRecordOffsets().mapToObj(index::readEntry).forEach(index::checkTargets);
+            index.streamRecordOffsets().mapToObj(index::readEntry).forEach(entry -> index.checkTargets(entry, domains));
             if (domains.listSpellings(domains.getPostmasterAddress()).stream()
                     .allMatch(address -> index.findEntry(address) == null)) {
                 throw new IllegalArgumentException(
@@ -254,16 +255,27 @@ final class UserIndex implements AutoCloseable {
         return List.of();
     }
 
-    /** Expands aliases transitively. Each address is visited once, so cycles end. */
+    /**
+     * Expands aliases transitively. Each address is visited once, so cycles end. A target without an entry is in
+     * another domain, and becomes a user whose mailbox forwards.
+     */
     private List<DirectoryEntry> expandAddress(String address) {
         List<DirectoryEntry> users = new ArrayList<>();
         Set<String> visited = new HashSet<>();
         for (Deque<String> pending = new ArrayDeque<>(List.of(address)); !pending.isEmpty(); pending.remove()) {
-            DirectoryEntry entry = visited.add(pending.element()) ? findEntry(pending.element()) : null;
+            if (!visited.add(pending.element())) {
+                continue;
+            }
+            DirectoryEntry entry = findEntry(pending.element());
             if (entry != null && entry.getTargetsCount() == 0) {
                 users.add(entry);
             } else if (entry != null) {
                 pending.addAll(entry.getTargetsList());
+            } else if (visited.size() > 1) {
+                users.add(DirectoryEntry.newBuilder()
+                        .setAddress(pending.element())
+                        .setIdMailbox(Filters.createForwardKey(pending.element()))
+                        .build());
             }
         }
         return users;
@@ -340,9 +352,9 @@ final class UserIndex implements AutoCloseable {
         table.setAtIndex(LONG, slot.index(), (hash & ~OFFSET_MASK) | offset);
     }
 
-    private void checkTargets(DirectoryEntry entry) {
+    private void checkTargets(DirectoryEntry entry, LocalDomains domains) {
         for (String target : entry.getTargetsList()) {
-            if (findEntry(target) == null) {
+            if (findEntry(target) == null && domains.containsAddress(target)) {
                 throw createError(entry, "has the target %s, which has no entry".formatted(target));
             }
         }

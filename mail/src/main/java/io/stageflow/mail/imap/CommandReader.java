@@ -2,6 +2,7 @@ package io.stageflow.mail.imap;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.proto.FlagSet;
 import java.io.IOException;
@@ -17,10 +18,9 @@ import java.util.stream.Stream;
  * Parses one command as it arrives. Each {@code read} method first skips spaces, and throws a BAD {@link ImapException}
  * that names what it expected.
  */
-final class CommandReader {
+sealed class CommandReader permits ManageSieveReader {
     private static final Pattern LITERAL = Pattern.compile("\\{([0-9]{1,18})(\\+?)}$");
     private static final Pattern MOD_SEQUENCE = Pattern.compile("[0-9]{1,19}");
-    private static final int MAX_KEYWORD_LENGTH = 100;
 
     private final ImapConnection connection;
     private final FolderNames folderNames;
@@ -123,6 +123,15 @@ final class CommandReader {
         return readToken("[]<").toUpperCase(Locale.ROOT);
     }
 
+    String readMechanism() throws IOException {
+        return readKeyword();
+    }
+
+    /** Returns the line that asks for the first response of a SASL mechanism. */
+    String getEmptyChallenge() {
+        return "+ ";
+    }
+
     long readNumber() {
         return parseNumber(readToken(".>"));
     }
@@ -222,10 +231,10 @@ final class CommandReader {
                                 .findFirst()
                                 .orElseThrow(() -> ImapException.createBad("The system flag cannot be stored"))
                                 .mask);
-            } else if (name.length() <= MAX_KEYWORD_LENGTH && name.chars().allMatch(character -> character < 127)) {
+            } else if (name.length() <= Keywords.MAX_LENGTH && name.chars().allMatch(character -> character < 127)) {
                 flags.addKeywords(name);
             } else {
-                throw ImapException.createBad("A keyword has at most " + MAX_KEYWORD_LENGTH + " ASCII characters");
+                throw ImapException.createBad("A keyword has at most " + Keywords.MAX_LENGTH + " ASCII characters");
             }
         }
         return flags.build();
@@ -234,7 +243,7 @@ final class CommandReader {
     /** Skips the literals that the client sends without waiting, so that their content never runs as a command. */
     void skipRemainder() throws IOException {
         for (Matcher literal = LITERAL.matcher(line);
-                literal.find() && !literal.group(2).isEmpty();
+                literal.find() && !isLiteralSynchronizing();
                 literal = LITERAL.matcher(line)) {
             for (long length = Long.parseLong(literal.group(1)); length > 0; ) {
                 length -= connection.readBytes(length).remaining();

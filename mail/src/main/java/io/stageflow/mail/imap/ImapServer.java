@@ -41,7 +41,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the mailboxes of the mail graph over IMAP. {@link #start} and {@link #close} block. */
+/**
+ * Serves the mailboxes of the mail graph over IMAP, or their scripts over ManageSieve. {@link #start} and
+ * {@link #close} block.
+ */
 public final class ImapServer implements AutoCloseable {
     private static final String TOO_MANY_CONNECTIONS_TEXT = "[UNAVAILABLE] Too many connections";
     private static final int MAX_ACCEPTS_PER_ITERATION = 16;
@@ -84,7 +87,7 @@ public final class ImapServer implements AutoCloseable {
         this.eventLoops = eventLoops;
         this.channels = new DefaultChannelGroup(eventLoops.next(), true);
         this.localAddress = settings.listenAddress();
-        String[] labels = {"listener", settings.usesImplicitTls() ? "imaps" : "imap"};
+        String[] labels = {"listener", !isImap() ? "managesieve" : settings.usesImplicitTls() ? "imaps" : "imap"};
         metrics.registerGauge("imap_open_connections", "Open IMAP connections", this::getConnectionCount, labels);
     }
 
@@ -116,8 +119,9 @@ public final class ImapServer implements AutoCloseable {
                 .bind(localAddress)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
-            throw new BindException("cannot listen for IMAP on %s: %s"
+            throw new BindException("cannot listen for %s on %s: %s"
                     .formatted(
+                            isImap() ? "IMAP" : "ManageSieve",
                             NetUtil.toSocketAddressString(localAddress),
                             bound.cause().getMessage()));
         }
@@ -193,13 +197,19 @@ public final class ImapServer implements AutoCloseable {
                                 }
                             });
         }
-        channel.writeAndFlush(Unpooled.copiedBuffer("* BYE " + text + "\r\n", UTF_8))
-                .addListener(ChannelFutureListener.CLOSE);
+        String response = isImap() ? "* BYE " + text + "\r\n" : ManageSieveSyntax.convertResponse("BYE " + text);
+        channel.writeAndFlush(Unpooled.copiedBuffer(response, UTF_8)).addListener(ChannelFutureListener.CLOSE);
     }
 
     private void startSession(SocketChannel channel, ConnectionLease lease, InetAddress clientAddress) {
         ImapConnection connection = new ImapConnection(channel, clientAddress, resources, lease);
         channel.pipeline().addLast(connection);
-        Thread.ofVirtual().name("imap-session").start(new ImapSession(context, connection));
+        Thread.ofVirtual()
+                .name("imap-session")
+                .start(isImap() ? new ImapSession(context, connection) : new ManageSieveSession(context, connection));
+    }
+
+    private boolean isImap() {
+        return context.settings().protocol() == ImapSettings.Protocol.IMAP;
     }
 }

@@ -35,7 +35,7 @@ final class ImapSession implements Runnable {
 
     static final Duration LOGIN_TIMEOUT = Duration.ofMinutes(2);
     /** RFC 3501 5.4 requires at least 30 minutes. */
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(31);
+    static final Duration IDLE_TIMEOUT = Duration.ofMinutes(31);
 
     /** NAT and load balancers drop silent connections. Each response also wakes a phone's radio. */
     static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(90);
@@ -456,7 +456,7 @@ final class ImapSession implements Runnable {
         return selected;
     }
 
-    private static void rethrowIfDefect(RuntimeException failure) {
+    static void rethrowIfDefect(RuntimeException failure) {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         if (!(cause instanceof UnavailableException
                 || cause instanceof IOException

@@ -14,7 +14,25 @@ public record ImapSettings(
         long maxMessageSizeBytes,
         boolean usesImplicitTls,
         List<IpRange> loadBalancers,
-        char hierarchyDelimiter) {
+        char hierarchyDelimiter,
+        Protocol protocol) {
+    /** What the listener speaks. */
+    public enum Protocol {
+        IMAP,
+        MANAGE_SIEVE,
+        /** Scripts may also use redirect and vacation. */
+        MANAGE_SIEVE_WITH_SMARTHOST
+    }
+
+    public ImapSettings(
+            InetSocketAddress listenAddress,
+            long maxMessageSizeBytes,
+            boolean usesImplicitTls,
+            List<IpRange> loadBalancers,
+            char hierarchyDelimiter) {
+        this(listenAddress, maxMessageSizeBytes, usesImplicitTls, loadBalancers, hierarchyDelimiter, Protocol.IMAP);
+    }
+
     public ImapSettings {
         if (maxMessageSizeBytes <= 0) {
             throw new IllegalArgumentException("maxMessageSizeBytes=" + maxMessageSizeBytes + " must be positive");

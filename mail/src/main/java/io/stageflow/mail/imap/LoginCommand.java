@@ -109,11 +109,11 @@ final class LoginCommand {
     }
 
     private List<String> readPlainCredentials(CommandReader reader) throws IOException {
-        if (!reader.readKeyword().equals("PLAIN")) {
+        if (!reader.readMechanism().equalsIgnoreCase("PLAIN")) {
             throw ImapException.createNo("The only mechanism is PLAIN");
         }
         if (reader.peekCharacter() == '\n') {
-            connection.writeLine("+ ");
+            connection.writeLine(reader.getEmptyChallenge());
             reader.readNextLine();
         }
         String[] fields;

@@ -4,6 +4,7 @@ import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.client.FilterClient;
 import io.stageflow.mail.mailbox.client.ImportCommands;
 import io.stageflow.mail.mailbox.client.ImportedFileClient;
 import io.stageflow.mail.mailbox.client.MailboxClient;
@@ -38,6 +39,10 @@ public record MailboxEraser(MailboxInventory inventory) {
     }
 
     private static boolean eraseNextPart(MailboxClient client) {
+        // A script could create the folders again.
+        if (!new FilterClient(client).eraseNextPart()) {
+            return false;
+        }
         MailboxReply listing = client.runQuery(ImportCommands.createCatalogQuery());
         FolderCatalog catalog = listing.getCatalog();
         for (FolderEntry folder : Folders.listFolders(catalog)) {

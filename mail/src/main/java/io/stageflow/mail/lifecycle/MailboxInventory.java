@@ -12,6 +12,7 @@ import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.mailbox.Filters;
 import io.stageflow.mail.mailbox.FolderGuid;
 import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
@@ -81,7 +82,7 @@ public record MailboxInventory(
         AccountLookup accounts = new AccountLookup(registry, directory);
         if (RegistryTransfer.isRegistryKey(key)) {
             accounts.readRegister(key).ifPresent(page::addRegisters);
-        } else {
+        } else if (!Filters.isForwardKey(key)) {
             page.addAllRegisters(accounts.readMailboxRegisters(key)).addMailboxes(summarizeMailbox(key));
         }
         return page.build();
@@ -90,12 +91,16 @@ public record MailboxInventory(
     /** Returns the folders that have a UIDVALIDITY, without their messages. The folders are read one after another. */
     public MailboxImage summarizeMailbox(String mailbox) {
         MailboxClient client = createClient(mailbox);
-        MailboxReply listing = client.runQuery(ImportCommands.createCatalogQuery());
+        MailboxReply listing =
+                client.runQuery(ImportCommands.createCatalogQuery().setIncludesScripts(true));
         FolderCatalog catalog = listing.getCatalog();
         MailboxImage.Builder image = MailboxImage.newBuilder()
                 .setMailbox(mailbox)
                 .addAllSubscriptions(Folders.listSubscriptions(catalog))
                 .addAllDeletedImports(listing.getDeletedImportsList());
+        if (listing.getFilter().getScripts().getSerializedSize() > 0) {
+            image.setScripts(listing.getFilter().getScripts());
+        }
         for (FolderEntry folder : Folders.listFolders(catalog)) {
             try {
                 MailboxReply reply = client.peekState(folder.getFolderId());

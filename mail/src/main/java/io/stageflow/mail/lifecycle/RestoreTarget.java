@@ -8,12 +8,15 @@ import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.ImportProgresses;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.client.FilterClient;
 import io.stageflow.mail.mailbox.client.ImportCommands;
 import io.stageflow.mail.mailbox.client.ImportSession;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.mailbox.client.MessageUploads;
 import io.stageflow.mail.proto.DetachedMailboxes;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.FilterCommand;
+import io.stageflow.mail.proto.FilterReply;
 import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.FolderSummary;
@@ -24,6 +27,8 @@ import io.stageflow.mail.proto.RegisterImage;
 import io.stageflow.mail.proto.RegisterImages;
 import io.stageflow.mail.proto.RestoreBatch;
 import io.stageflow.mail.proto.RestoreProgress;
+import io.stageflow.mail.proto.ScriptImage;
+import io.stageflow.mail.proto.SieveScript;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.proto.SubscriptionImage;
 import io.stageflow.mail.registry.AccountRegistry;
@@ -214,6 +219,28 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
             image.getDeletedImportsList()
                     .forEach(progress ->
                             client.executeCommand(MailboxCommand.newBuilder().setSetDeletedImport(progress)));
+        } catch (MailboxException rejection) {
+            throw new IllegalArgumentException("the snapshot needs a cluster whose nodes are all upgraded", rejection);
+        }
+    }
+
+    /** Without a name prefix, it keeps the scripts of a user who has changed them in this cluster. */
+    public void restoreScripts(ScriptImage image) {
+        FilterClient client = new FilterClient(inventory.createClient(image.getMailbox()));
+        try {
+            if (image.getNamePrefix().isEmpty()) {
+                client.executeCommand(FilterCommand.newBuilder().setReplaceScripts(image.getScripts()));
+                return;
+            }
+            for (SieveScript script : image.getScripts().getScriptsList()) {
+                String name = image.getNamePrefix() + script.getName();
+                FilterReply.Refusal refusal = client.executeCommand(FilterCommand.newBuilder()
+                                .setPutScript(script.toBuilder().setName(name)))
+                        .getRefusal();
+                if (refusal != FilterReply.Refusal.NONE) {
+                    throw new IllegalArgumentException("script=%s was refused with %s".formatted(name, refusal));
+                }
+            }
         } catch (MailboxException rejection) {
             throw new IllegalArgumentException("the snapshot needs a cluster whose nodes are all upgraded", rejection);
         }

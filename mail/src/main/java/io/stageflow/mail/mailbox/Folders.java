@@ -1,8 +1,11 @@
 package io.stageflow.mail.mailbox;
 
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+
 import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.MailboxReply;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -21,7 +24,18 @@ public final class Folders {
     /** Printable ASCII in modified UTF-7. */
     private static final Pattern VALID_NAME = Pattern.compile("(?:[ -~&&[^&]]|&[A-Za-z0-9+,]*+-)++");
 
+    private static final Pattern UNPRINTABLE_RUN = Pattern.compile("[^ -~]+");
+
     private Folders() {}
+
+    /** Returns {@code unicodeName} in modified UTF-7 (RFC 3501 5.1.3). */
+    public static String encodeName(String unicodeName) {
+        Base64.Encoder encoder = Base64.getEncoder().withoutPadding();
+        return UNPRINTABLE_RUN
+                .matcher(unicodeName.replace("&", "&-"))
+                .replaceAll(run -> "&"
+                        + encoder.encodeToString(run.group().getBytes(UTF_16BE)).replace('/', ',') + "-");
+    }
 
     /** Whether {@code name} is short enough, in modified UTF-7 and without an empty level. */
     public static boolean isValidName(String name) {

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 /** Converts between the keywords of a folder and their bits. Keywords ignore letter case. */
 public final class Keywords {
     public static final int MAX_COUNT = Long.SIZE;
+    public static final int MAX_LENGTH = 100;
 
     private Keywords() {}
 

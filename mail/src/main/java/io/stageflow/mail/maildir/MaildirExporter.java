@@ -12,6 +12,7 @@ import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.StoredMessages;
+import io.stageflow.mail.mailbox.client.FilterClient;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FolderEntry;
@@ -132,12 +133,12 @@ public final class MaildirExporter {
             deleteOtherFolders(tree, states.keySet());
         }
         tree.writeSubscriptions(Folders.listSubscriptions(client.readCatalog()));
+        List<String> errors = new ArrayList<>(new ScriptFiles(root, new FilterClient(client)).exportScripts());
         FileSystemSync.syncFileSystem(root);
         Files.deleteIfExists(tree.getUnfinishedMarker());
         IOUtils.fsync(root, true);
         run.errorsByFolder.keySet().retainAll(states.keySet());
-        List<String> errors =
-                run.errorsByFolder.values().stream().flatMap(List::stream).toList();
+        run.errorsByFolder.values().forEach(errors::addAll);
         if (!errors.isEmpty()) {
             throw new IOException(String.join("\n", errors) + "\nEverything else is in directory=" + root);
         }

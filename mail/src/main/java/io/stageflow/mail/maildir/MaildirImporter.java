@@ -10,6 +10,7 @@ import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.ImportProgresses;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.client.FilterClient;
 import io.stageflow.mail.mailbox.client.ImportCommands;
 import io.stageflow.mail.mailbox.client.ImportSession;
 import io.stageflow.mail.mailbox.client.ImportedFileClient;
@@ -49,6 +50,8 @@ public final class MaildirImporter {
     private final boolean stopsBetweenFolders;
     private final Set<MaildirFolder> startedFolders = new HashSet<>();
 
+    private boolean canSend;
+
     /** The mailbox of which the Maildir is an export, or an empty string. */
     private String exportedMailbox = "";
 
@@ -75,6 +78,12 @@ public final class MaildirImporter {
         this.client = new MailboxClient(runtime.getKeyedClient(), mailbox);
         this.bodyReader = runtime.getBodyReader();
         this.mayContinue = mayContinue;
+    }
+
+    /** Says whether the active script may use redirect and vacation. By default it may not. */
+    public MaildirImporter setCanSend(boolean canSend) {
+        this.canSend = canSend;
+        return this;
     }
 
     /**
@@ -132,6 +141,7 @@ public final class MaildirImporter {
         if (run.errors.isEmpty()) {
             reportRemovedFolders(targets);
         }
+        new ScriptFiles(root, new FilterClient(client)).importScripts(canSend, warnings::add, run.errors::add);
         TransferProgress progress = createProgress(/* isComplete= */ true);
         if (!run.errors.isEmpty()) {
             run.errors.addAll(warnings);

@@ -1,19 +1,16 @@
 package io.stageflow.mail.maildir;
 
-import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.stageflow.mail.mailbox.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -32,8 +29,6 @@ record MaildirTree(Path root) {
      * A period separates levels in directory names, so one inside a name is escaped as by Dovecot's listescape plugin.
      */
     private static final String ESCAPED_PERIOD = "\\2e";
-
-    private static final Pattern UNPRINTABLE_RUN = Pattern.compile("[^ -~]+");
 
     /** Returns the file that names the mailbox of an export. */
     Path getExportMarker() {
@@ -68,7 +63,7 @@ record MaildirTree(Path root) {
         for (Path child : children) {
             String fileName = child.getFileName().toString();
             if (Files.isSymbolicLink(child)) {
-                if (!isFolderAlias(child)) {
+                if (!isFolderAlias(child) && !child.equals(root.resolve(ScriptFiles.DOVECOT_ACTIVE_NAME))) {
                     onError.accept("path=" + child + " is a symbolic link. Remove it, or replace it by a copy.");
                 }
             } else if (directory.equals(root) && fileName.startsWith(".") && isFolder(child)) {
@@ -154,14 +149,7 @@ record MaildirTree(Path root) {
     private static String decodeName(String storedName) {
         String name = Folders.normalizeInbox(
                 storedName.replace('.', '/').replace(ESCAPED_PERIOD, ".").replace("\\5c", "\\"));
-        if (Folders.isValidName(name) || name.contains("\uFFFD")) {
-            return name;
-        }
-        Base64.Encoder encoder = Base64.getEncoder().withoutPadding();
-        return UNPRINTABLE_RUN
-                .matcher(name.replace("&", "&-"))
-                .replaceAll(run -> "&"
-                        + encoder.encodeToString(run.group().getBytes(UTF_16BE)).replace('/', ',') + "-");
+        return Folders.isValidName(name) || name.contains("\uFFFD") ? name : Folders.encodeName(name);
     }
 
     private static boolean isFolder(Path path) {

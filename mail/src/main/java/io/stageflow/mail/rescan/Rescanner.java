@@ -174,6 +174,7 @@ public record Rescanner(
                         .addUids(copy.uid())
                         .setReplaceVerdict(MailboxCommand.Verdict.newBuilder()
                                 .setIsJunk(delivery.getIsJunk())
+                                .setIsUnsafe(delivery.getIsUnsafe())
                                 .setHeaderPrefix(delivery.getHeaderPrefix())
                                 .addAllAttachmentOffsets(delivery.getAttachmentOffsetsList())
                                 .setHeaderExcerpt(delivery.getHeaderExcerpt())));

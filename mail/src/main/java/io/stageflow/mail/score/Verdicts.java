@@ -178,6 +178,7 @@ public final class Verdicts {
                 .append("\r\n"));
         return Delivery.newBuilder()
                 .setIsJunk(isJunk)
+                .setIsUnsafe(isUnsafe || signature != null)
                 .setHeaderPrefix(ByteString.copyFromUtf8(header.toString()))
                 .setReceivedEpochMillis(envelope.getReceivedEpochMillis())
                 .setBodySizeBytes(envelope.getBodySizeBytes())

@@ -139,7 +139,12 @@ final class MailTransaction {
     }
 
     void addMailboxes(List<UserDirectory.Account> accounts) {
-        accounts.forEach(account -> mailboxes.put(account.mailbox(), account));
+        int recipientIndex = envelope.getRecipientsCount() - 1;
+        for (UserDirectory.Account account : accounts) {
+            if (mailboxes.put(account.mailbox(), account) == null) {
+                envelope.addRecipientIndexes(recipientIndex);
+            }
+        }
     }
 
     /**
@@ -214,6 +219,14 @@ final class MailTransaction {
     }
 
     private Envelope buildEnvelope() {
+        int index = 0;
+        while (index < envelope.getRecipientIndexesCount()
+                && envelope.getRecipientIndexes(index) == Math.min(index, envelope.getRecipientsCount() - 1)) {
+            index++;
+        }
+        if (index == envelope.getRecipientIndexesCount()) {
+            envelope.clearRecipientIndexes();
+        }
         return envelope.setReversePath(mail.reversePath())
                 .setClientAddress(UnsafeByteOperations.unsafeWrap(originAddress.getAddress()))
                 .setBodySizeBytes(bodySizeBytes)

@@ -5,6 +5,8 @@ import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.directory.UserDirectory.Account;
+import io.stageflow.mail.mailbox.Filters;
+import io.stageflow.mail.mailbox.client.FilterClient;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.quota.QuotaChecker;
 import java.util.Collection;
@@ -35,7 +37,20 @@ final class RecipientResolver {
                 .handle((accounts, failure) -> failure == null
                         ? new Resolution(accounts, checkAccounts(accounts, priority))
                         : new Resolution(List.of(), Reply.DIRECTORY_UNAVAILABLE))
-                .thenCompose(resolution -> checkQuotas(resolution, declaredSizeBytes));
+                .thenCompose(resolution -> checkQuotas(resolution, declaredSizeBytes))
+                .thenCompose(this::checkForwardKeys);
+    }
+
+    /** Fails while a partition has a stage version that would store the mail of an external address in a mailbox. */
+    private CompletableFuture<Resolution> checkForwardKeys(Resolution resolution) {
+        CompletableFuture<Resolution> result = CompletableFuture.completedFuture(resolution);
+        for (Account account : resolution.accounts()) {
+            if (Filters.isForwardKey(account.mailbox())) {
+                result = result.thenCombine(
+                        FilterClient.checkStageVersion(runtime.getKeyedClient(), account.mailbox()), (same, _) -> same);
+            }
+        }
+        return result;
     }
 
     /** Returns the current accounts of an accepted recipient. The future fails if it has none. */

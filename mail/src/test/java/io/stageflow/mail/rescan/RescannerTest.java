@@ -9,6 +9,7 @@ import io.stageflow.core.graph.KeyDirectory;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.MailGraph;
+import io.stageflow.mail.filter.FilterStage;
 import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.StoredMessages;
@@ -70,8 +71,13 @@ class RescannerTest {
             return null;
         });
         ScoreStage scoreStage = new ScoreStage(SpamModel.loadDefault(), SignatureSet.loadFiles(List.of()));
-        runtime = new InMemoryRuntime<>(
-                MailGraph.createGraph(new ScanStage(), _ -> true, scoreStage, new MailboxStage(), indexStage));
+        runtime = new InMemoryRuntime<>(MailGraph.createGraph(
+                new ScanStage(),
+                _ -> true,
+                scoreStage,
+                new MailboxStage(),
+                new FilterStage("localhost", '/', false),
+                indexStage));
         list = new FallbackList(new AccountRegistry(runtime.getKeyedClient()), new NoteDirectory());
         rescanner = new Rescanner(
                 list,

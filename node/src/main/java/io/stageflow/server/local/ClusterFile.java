@@ -19,7 +19,8 @@ public record ClusterFile(String domain, long mailboxCount, String imapPassword,
             String imap,
             String http,
             String dataDir,
-            @Nullable String lmtp) {}
+            @Nullable String lmtp,
+            @Nullable String managesieve) {}
 
     static Path getPath(Path directory) {
         return directory.resolve("cluster.json");

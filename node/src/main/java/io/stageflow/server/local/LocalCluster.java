@@ -304,9 +304,8 @@ public final class LocalCluster {
                                 layout.getAddress(nodeId, LocalLayout.IMAP),
                                 layout.getAddress(nodeId, LocalLayout.HTTP),
                                 getNodePath(nodeId, "").toString(),
-                                layout.settings().containsKey(ApplicationLoader.JAR_KEY)
-                                        ? null
-                                        : layout.getLmtpAddress(nodeId)));
+                                layout.findMailAddress(nodeId, LocalLayout.SMTP),
+                                layout.findMailAddress(nodeId, LocalLayout.IMAP)));
             }
             ClusterFile cluster = new ClusterFile(
                     LocalLayout.DOMAIN, LocalLayout.MAILBOX_COUNT, layout.password(), List.copyOf(nodes.values()));

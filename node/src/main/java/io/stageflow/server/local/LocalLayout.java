@@ -49,8 +49,14 @@ public record LocalLayout(
     }
 
     /** A second loopback address, because the ports of an existing cluster cannot move. */
-    String getLmtpAddress(int nodeId) {
-        return "127.0.0.2:" + (getFirstPort(nodeId) + SMTP);
+    String getSecondAddress(int nodeId, int portOffset) {
+        return "127.0.0.2:" + (getFirstPort(nodeId) + portOffset);
+    }
+
+    /** Returns the second address, or null if the cluster runs another application. */
+    @Nullable
+    String findMailAddress(int nodeId, int portOffset) {
+        return settings.containsKey(ApplicationLoader.JAR_KEY) ? null : getSecondAddress(nodeId, portOffset);
     }
 
     int getFirstPort(int nodeId) {
@@ -87,7 +93,8 @@ public record LocalLayout(
         } else {
             properties.put("hostname", "mx" + nodeId + "." + DOMAIN);
             properties.put("smtp.listen", getAddress(nodeId, SMTP));
-            properties.put("lmtp.listen", getLmtpAddress(nodeId));
+            properties.put("lmtp.listen", getSecondAddress(nodeId, SMTP));
+            properties.put("managesieve.listen", getSecondAddress(nodeId, IMAP));
             properties.put("imap.listen", getAddress(nodeId, IMAP));
             properties.put("tls.certificate_file", CERTIFICATE_FILE);
             properties.put("tls.key_file", KEY_FILE);

@@ -161,6 +161,10 @@ final class DirectoryCommand {
                             paramLabel = "ADDRESS",
                             description = "The value of directory.postmaster.")
                     String postmaster,
+            @Option(
+                            names = "--smarthost",
+                            description = "Allow alias targets in other domains, as smtp.smarthost does.")
+                    boolean canForward,
             @Option(names = "--json", description = "Print JSON.") boolean printsJson,
             @Parameters(index = "0", paramLabel = "FILE", description = "The user file.") Path userFile,
             @Parameters(index = "1..*", paramLabel = "RECIPIENT", description = "Addresses to resolve.") @Nullable
@@ -169,7 +173,7 @@ final class DirectoryCommand {
         try {
             UserFileCheck result = UserFileCheck.checkFile(
                     userFile,
-                    new LocalDomains(domainNames, postmaster),
+                    new LocalDomains(domainNames, postmaster, canForward),
                     Objects.requireNonNullElse(addresses, List.of()));
             System.out.println(printsJson ? Json.MAPPER.writeValueAsString(result) : formatResult(result));
         } catch (IllegalArgumentException failure) {

@@ -1,14 +1,18 @@
 package io.stageflow.mail.mailbox.stage;
 
+import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.proto.StoredMessageOrBuilder;
+import io.stageflow.mail.search.IndexOutputs;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +36,25 @@ final class Deliveries {
 
     private Deliveries() {}
 
-    static void addDelivery(KeyedState state, FolderEntry folder, StoredMessage.Builder message) {
+    static FolderEntry selectFolder(Delivery delivery) {
+        return delivery.getIsJunk() ? Folders.JUNK : Folders.INBOX;
+    }
+
+    static StoredMessage.Builder createMessage(Delivery delivery, BodyReference body, long sequence) {
+        return StoredMessage.newBuilder()
+                .setSequence(sequence)
+                .setBodyReference(ByteString.copyFrom(body.encoded()))
+                .setHeaderPrefix(delivery.getHeaderPrefix())
+                .addAllAttachmentOffsets(delivery.getAttachmentOffsetsList())
+                .setHeaderExcerpt(delivery.getHeaderExcerpt())
+                .setSizeBytes(delivery.getHeaderPrefix().size() + delivery.getBodySizeBytes())
+                .setReceivedEpochSeconds(delivery.getReceivedEpochMillis() / 1000);
+    }
+
+    static void addDelivery(KeyedState state, Delivery delivery, BodyReference body) {
+        FolderEntry folder = selectFolder(delivery);
+        StoredMessage.Builder message =
+                createMessage(delivery, body, state.emitOutput(IndexOutputs.encodeStored(delivery), body));
         if (state.getStageVersion() == 1) {
             PendingDeliveries.addDelivery(
                     state, folder, message.clearHeaderExcerpt().build());

@@ -51,6 +51,10 @@ enum MailboxLayout {
     SEQUENCES('S'),
     /** A SequenceBlock with message sizes in place of sequences. */
     SIZES('Z'),
+    /** Number 0 is the FilterState, 1 the ScriptSet and 2 the VacationHistory. */
+    FILTER('G'),
+    /** An OutboundMessage, by the time at which it is due in place of a folder id, and by its number. */
+    OUTBOUND('Y'),
     /** The number of additional copies of a message (4 bytes), by output sequence. */
     COPIES('R');
 

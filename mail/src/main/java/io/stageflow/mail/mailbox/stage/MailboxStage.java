@@ -23,11 +23,13 @@ import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.StoredMessage;
-import io.stageflow.mail.search.IndexOutputs;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The keyed stage that holds mailboxes. A delivery writes one entry and reads none: see {@link Deliveries}. */
+/**
+ * The keyed stage that holds mailboxes. Without a script, a delivery writes one entry and reads none: see
+ * {@link Deliveries}.
+ */
 public final class MailboxStage implements KeyedStage<Delivery> {
 
     /** The package documentation lists what each version changes. */
@@ -51,19 +53,13 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         if (delivery.hasMailboxCommand()) {
             prepareChange(state);
             applyUpload(state, delivery.getMailboxCommand().toBuilder(), body);
-            return;
+        } else if (delivery.hasFiltering() && MailboxVersions.hasVersion4(state)) {
+            FilterQueue.completeDelivery(state, delivery, body);
+        } else if (FilterQueue.needsFilter(state)) {
+            FilterQueue.addDelivery(state, delivery, body);
+        } else {
+            Deliveries.addDelivery(state, delivery, body);
         }
-        Deliveries.addDelivery(
-                state,
-                delivery.getIsJunk() ? Folders.JUNK : Folders.INBOX,
-                StoredMessage.newBuilder()
-                        .setSequence(state.emitOutput(IndexOutputs.encodeStored(delivery), body))
-                        .setBodyReference(ByteString.copyFrom(body.encoded()))
-                        .setHeaderPrefix(delivery.getHeaderPrefix())
-                        .addAllAttachmentOffsets(delivery.getAttachmentOffsetsList())
-                        .setHeaderExcerpt(delivery.getHeaderExcerpt())
-                        .setSizeBytes(delivery.getHeaderPrefix().size() + delivery.getBodySizeBytes())
-                        .setReceivedEpochSeconds(delivery.getReceivedEpochMillis() / 1000));
     }
 
     @Override
@@ -73,6 +69,8 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         return buildReply(reply -> {
             if (command.hasOpenFolder() && MailboxVersions.hasVersion4(state)) {
                 FolderOpener.applyCommand(state, command, reply);
+            } else if (command.hasFilter() && MailboxVersions.hasVersion4(state)) {
+                reply.setFilter(FilterCalls.applyCommand(state, command.getFilter(), command.getEpochSeconds()));
             } else if (command.getFolderId() == 0) {
                 CatalogStore.migrateHeader(state);
                 new CatalogWriter(state, command.getEpochSeconds()).applyCommand(command, reply);
@@ -89,6 +87,9 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             switch (query.getSubjectCase()) {
                 case CATALOG -> {
                     reply.setCatalog(CatalogStore.readExcerpt(state, NameRange.ALL));
+                    if (query.getIncludesScripts()) {
+                        reply.getFilterBuilder().setScripts(ScriptStore.readScripts(state));
+                    }
                     if (query.getIncludesDeletedImports()) {
                         reply.addAllDeletedImports(ImportRecords.listDeletedImports(state));
                     }
@@ -98,6 +99,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                 case IMPORTED_FILES ->
                     reply.setImportedFiles(ImportedFileTable.readPage(state, query.getImportedFiles()));
                 case OPENING -> FolderOpener.runQuery(state, query.getOpening(), reply);
+                case FILTER -> reply.setFilter(FilterCalls.runQuery(state, query.getFilter()));
                 case USAGE -> reply.setState(MailboxUsage.sumFolders(state));
                 default -> readFolder(DeliveryState.createOverlay(state), query, reply);
             }

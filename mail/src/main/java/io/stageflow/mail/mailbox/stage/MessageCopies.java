@@ -122,7 +122,8 @@ record MessageCopies(KeyedState state) {
         }
     }
 
-    private void changeCopyCount(StoredMessage message, int difference) {
+    /** Releases the body once the message has no copy. */
+    void changeCopyCount(StoredMessage message, int difference) {
         byte[] entryKey = createCountKey(message);
         byte[] value = state.get(entryKey);
         int additionalCount = (value == null ? 0 : ByteBuffer.wrap(value).getInt()) + difference;

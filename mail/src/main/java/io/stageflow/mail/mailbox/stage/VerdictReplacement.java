@@ -1,5 +1,6 @@
 package io.stageflow.mail.mailbox.stage;
 
+import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxException;
@@ -35,32 +36,39 @@ final class VerdictReplacement {
                     || !(verdict.getIsJunk() || isAsDelivered)) {
                 continue;
             }
-            FolderWriter target = verdict.getIsJunk() ? junk : junk.openTarget(Folders.INBOX.getFolderId());
-            target.addMessage(emitReplacement(state, message, verdict));
-            if (!verdict.getIsJunk()) {
-                target.saveFolder();
+            if (isAsDelivered && !verdict.getIsUnsafe() && FilterQueue.needsFilter(state)) {
+                // No script has seen the message.
+                FilterQueue.addDelivery(
+                        state, createDelivery(message, verdict), StoredMessages.getBodyReference(message));
+            } else {
+                FolderWriter target = verdict.getIsJunk() ? junk : junk.openTarget(Folders.INBOX.getFolderId());
+                target.addMessage(emitReplacement(state, message, verdict));
+                if (!verdict.getIsJunk()) {
+                    target.saveFolder();
+                }
             }
             junk.removeMessage(message);
             copies.retractOutput(message);
         }
     }
 
-    private static StoredMessage emitReplacement(
-            KeyedState state, StoredMessage message, MailboxCommand.Verdict verdict) {
-        long bodySizeBytes = message.getSizeBytes() - message.getHeaderPrefix().size();
-        byte[] output = IndexOutputs.encodeStored(Delivery.newBuilder()
+    private static Delivery createDelivery(StoredMessage message, MailboxCommand.Verdict verdict) {
+        return Delivery.newBuilder()
+                .setIsJunk(verdict.getIsJunk())
                 .setHeaderPrefix(verdict.getHeaderPrefix())
-                .setBodySizeBytes(bodySizeBytes)
-                .addAllAttachmentOffsets(verdict.getAttachmentOffsetsList())
-                .build());
-        return StoredMessage.newBuilder()
-                .setSequence(state.emitOutput(output, StoredMessages.getBodyReference(message)))
-                .setBodyReference(message.getBodyReference())
-                .setHeaderPrefix(verdict.getHeaderPrefix())
+                .setReceivedEpochMillis(message.getReceivedEpochSeconds() * 1000)
+                .setBodySizeBytes(
+                        message.getSizeBytes() - message.getHeaderPrefix().size())
                 .addAllAttachmentOffsets(verdict.getAttachmentOffsetsList())
                 .setHeaderExcerpt(verdict.getHeaderExcerpt())
-                .setSizeBytes(verdict.getHeaderPrefix().size() + bodySizeBytes)
-                .setReceivedEpochSeconds(message.getReceivedEpochSeconds())
+                .build();
+    }
+
+    private static StoredMessage emitReplacement(
+            KeyedState state, StoredMessage message, MailboxCommand.Verdict verdict) {
+        Delivery delivery = createDelivery(message, verdict);
+        BodyReference body = StoredMessages.getBodyReference(message);
+        return Deliveries.createMessage(delivery, body, state.emitOutput(IndexOutputs.encodeStored(delivery), body))
                 .setFlagMask(message.getFlagMask())
                 .setKeywordMask(message.getKeywordMask())
                 .build();

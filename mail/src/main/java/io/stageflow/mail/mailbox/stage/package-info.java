@@ -22,5 +22,8 @@
  * <p>Version 4 records a large COPY or MOVE before its first batch ({@code RecordedTransfers}), and each imported file
  * ({@code ImportedFileTable}) instead of the absent source UIDs. It replaces fallback verdicts (see
  * {@code VerdictReplacement}), and deletes a registry note that becomes empty.
+ *
+ * <p>Version 4 also stores Sieve scripts ({@code ScriptStore}), passes the deliveries of their mailboxes through the
+ * filter stage ({@code FilterQueue}), and queues mail for the smarthost ({@code OutboundQueue}).
  */
 package io.stageflow.mail.mailbox.stage;
