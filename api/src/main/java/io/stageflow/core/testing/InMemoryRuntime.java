@@ -133,9 +133,11 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
         bodies.set(requestIndex, body);
     }
 
-    /** Fails later reads of the body of the request at {@code requestIndex} among those of all sources. */
-    public void setReadFailure(int requestIndex, RuntimeException failure) {
-        readFailures.put(requestIndex, failure);
+    /**
+     * Fails later reads of the body of the request at {@code requestIndex} among those of all sources. Null ends that.
+     */
+    public void setReadFailure(int requestIndex, @Nullable RuntimeException failure) {
+        readFailures.compute(requestIndex, (_, _) -> failure);
     }
 
     @Override

@@ -69,6 +69,8 @@ final class ImapFixture implements AutoCloseable {
                 return hasTasks ? pollEvents.get() : SelectStrategy.SELECT;
             }));
     final ImapServer server;
+    private final LoginThrottle loginThrottle;
+    private final UserDirectory directory;
     private final List<Client> clients = new ArrayList<>();
 
     ImapFixture(Path indexDirectory, IpRange... loadBalancers) throws IOException {
@@ -120,18 +122,23 @@ final class ImapFixture implements AutoCloseable {
                 new MailboxStage(),
                 new IndexStage(indexDirectory, 8 << 20)));
         requests = new InterceptingClient(runtime.getKeyedClient());
-        UserDirectory directory = new UserDirectory() {
-            @Override
-            public CompletableFuture<List<UserDirectory.Account>> resolveRecipient(String address) {
-                throw new UnsupportedOperationException();
-            }
+        loginThrottle = new LoginThrottle(runtime, System::nanoTime);
+        directory = users != null
+                ? users
+                : new UserDirectory() {
+                    @Override
+                    public CompletableFuture<List<UserDirectory.Account>> resolveRecipient(String address) {
+                        throw new UnsupportedOperationException();
+                    }
 
-            @Override
-            public CompletableFuture<Optional<UserDirectory.Account>> authenticate(String userName, String password) {
-                return CompletableFuture.completedFuture(Optional.of(new UserDirectory.Account(userName, quotaBytes))
-                        .filter(_ -> password.equals(PASSWORD)));
-            }
-        };
+                    @Override
+                    public CompletableFuture<Optional<UserDirectory.Account>> authenticate(
+                            String userName, String password) {
+                        return CompletableFuture.completedFuture(
+                                Optional.of(new UserDirectory.Account(userName, quotaBytes))
+                                        .filter(_ -> password.equals(PASSWORD)));
+                    }
+                };
         server = new ImapServer(
                 new ImapSettings(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -140,14 +147,31 @@ final class ImapFixture implements AutoCloseable {
                         loadBalancers,
                         delimiter),
                 resources,
-                new LoginThrottle(runtime, System::nanoTime),
+                loginThrottle,
                 new MailEventLog(Path.of("target", "events")),
                 eventLoops,
                 createInterceptedRuntime(),
-                users == null ? directory : users,
+                directory,
                 () -> tlsContext,
                 new Metrics());
         server.start();
+    }
+
+    /** Starts a ManageSieve listener that shares the limits of the IMAP one. */
+    ImapServer startManageSieve(ImapSettings.Protocol protocol) throws IOException {
+        ImapServer listener = new ImapServer(
+                new ImapSettings(
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, false, List.of(), '/', protocol),
+                resources,
+                loginThrottle,
+                new MailEventLog(Path.of("target", "events")),
+                eventLoops,
+                runtime,
+                directory,
+                () -> tlsContext,
+                new Metrics());
+        listener.start();
+        return listener;
     }
 
     @SuppressWarnings("unchecked") // The proxy implements the interface for the runtime's own type argument.

@@ -6,14 +6,13 @@ import static io.stageflow.mail.smtp.TrustedRelayTest.MESSAGE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.stageflow.mail.TestPostfix;
 import io.stageflow.mail.TestProcess;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,7 +25,6 @@ class PostfixRelayTest {
     @ParameterizedTest
     @ValueSource(strings = {"lmtp", "smtp"})
     void receivesTheClientAndTheVerdictsOfPostfix(String transport) throws IOException {
-        Assumptions.assumeTrue(System.getProperty("user.name").equals("root"), "Postfix starts only as root");
         InetSocketAddress address = TestProcess.findFreeAddress();
         try (SmtpFixture fixture = TrustedRelayTest.createFixture();
                 TestProcess _ = startPostfix(
@@ -65,49 +63,15 @@ class PostfixRelayTest {
     }
 
     private TestProcess startPostfix(InetSocketAddress address, String nextHop) throws IOException {
-        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
-        Files.createDirectory(directory.resolve("queue"));
-        Path configuration = Files.createDirectory(directory.resolve("conf"));
-        Files.writeString(configuration.resolve("main.cf"), """
-                compatibility_level = 3.6
-                queue_directory = %1$s/queue
-                data_directory = %1$s/data
-                maillog_file = %1$s/mail.log
-                maillog_file_prefixes = %1$s
-                myhostname = mx.own.test
-                mydestination =
-                alias_maps =
-                inet_protocols = ipv4
-                smtp_dns_support_level = disabled
-                lmtp_dns_support_level = disabled
-                smtpd_peername_lookup = no
-                default_transport = discard
-                smtp_bind_address = %2$s
-                lmtp_bind_address = %2$s
+        return TestPostfix.startServer(directory, address, """
+                smtp_bind_address = %1$s
+                lmtp_bind_address = %1$s
                 relay_domains = example.test
-                relay_transport = %3$s
+                relay_transport = %2$s
                 smtp_send_xforward_command = yes
                 lmtp_send_xforward_command = yes
                 header_checks = regexp:{{/^Authentication-Results:[[:space:]]*mx\\.own\\.test;[[:space:]]*dmarc=pass/ IGNORE}}
                 smtpd_data_restrictions = check_client_access static:{PREPEND Authentication-Results: mx.own.test; dmarc=fail}
-                """.formatted(directory, TrustedRelayTest.RELAY, nextHop));
-        Files.writeString(configuration.resolve("master.cf"), """
-                127.0.0.1:%d inet n - n - - smtpd
-                cleanup unix n - n - 0 cleanup
-                qmgr unix n - n 300 1 qmgr
-                rewrite unix - - n - - trivial-rewrite
-                bounce unix - - n - 0 bounce
-                defer unix - - n - 0 bounce
-                trace unix - - n - 0 bounce
-                proxymap unix - - n - - proxymap
-                smtp unix - - n - - smtp
-                lmtp unix - - n - - lmtp
-                discard unix - - n - - discard
-                anvil unix - - n - 1 anvil
-                scache unix - - n - 1 scache
-                postlog unix-dgram n - n - 1 postlogd
-                """.formatted(address.getPort()));
-        return TestProcess.startServer(
-                directory, address, "/usr/sbin/postfix", "-c", configuration.toString(), "start-fg");
+                """.formatted(TrustedRelayTest.RELAY, nextHop));
     }
 }
