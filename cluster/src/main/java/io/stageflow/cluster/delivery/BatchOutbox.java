@@ -1,5 +1,6 @@
 package io.stageflow.cluster.delivery;
 
+import io.stageflow.cluster.keyed.proto.RoutedBatch;
 import io.stageflow.control.batch.LingerPolicy;
 import io.stageflow.core.scheduler.EventLoop;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the batches of one hop by destination, and flushes all destinations together. Urgent batches travel in
@@ -17,29 +19,58 @@ final class BatchOutbox {
     static final int MAX_REQUEST_SIZE_BYTES = 192 * 1024;
 
     final LingerPolicy linger = new LingerPolicy(0);
+
+    /** Null at the writer, whose {@link RoundTimer} has waited already. */
+    private final @Nullable LongRoundSchedule longRounds;
+
     private final EventLoop eventLoop;
     private final BiConsumer<Integer, List<PendingBatch>> sender;
     private final Map<Integer, List<PendingBatch>> lingeringBatches = new LinkedHashMap<>();
     private final Map<Integer, List<PendingBatch>> urgentBatches = new LinkedHashMap<>();
+    private final Map<Integer, List<PendingBatch>> longRoundBatches = new LinkedHashMap<>();
 
-    BatchOutbox(EventLoop eventLoop, BiConsumer<Integer, List<PendingBatch>> sender) {
+    BatchOutbox(
+            EventLoop eventLoop,
+            @Nullable LongRoundSchedule longRounds,
+            BiConsumer<Integer, List<PendingBatch>> sender) {
+        this.longRounds = longRounds;
         this.eventLoop = eventLoop;
         this.sender = sender;
     }
 
     void addBatch(int destinationId, PendingBatch batch) {
-        boolean isUrgent = batch.batch().getIsUrgent();
-        if (isUrgent && urgentBatches.isEmpty()) {
-            eventLoop.execute(() -> flushBatches(urgentBatches));
-        } else if (!isUrgent && lingeringBatches.isEmpty()) {
-            eventLoop.schedule(linger.getDelayNanos(eventLoop.getNanoTime(), eventLoop.getEpochMillis()), () -> {
-                linger.recordFlush(eventLoop.getNanoTime());
-                flushBatches(lingeringBatches);
-            });
-        }
-        (isUrgent ? urgentBatches : lingeringBatches)
+        scheduleFlush(batch.batch())
                 .computeIfAbsent(destinationId, _ -> new ArrayList<>())
                 .add(batch);
+    }
+
+    /** Returns the batches with which {@code batch} leaves. */
+    private Map<Integer, List<PendingBatch>> scheduleFlush(RoutedBatch batch) {
+        if (batch.getIsUrgent()) {
+            if (urgentBatches.isEmpty()) {
+                eventLoop.execute(() -> flushBatches(urgentBatches));
+            }
+            return urgentBatches;
+        }
+        if (longRounds != null && longRounds.recordBatch(batch.getPace(), eventLoop.getNanoTime())) {
+            if (longRoundBatches.isEmpty()) {
+                eventLoop.schedule(
+                        longRounds.getDelayNanos(eventLoop.getEpochMillis()),
+                        () -> flushLingeringBatches(longRoundBatches));
+            }
+            return longRoundBatches;
+        }
+        if (lingeringBatches.isEmpty()) {
+            eventLoop.schedule(
+                    linger.getDelayNanos(eventLoop.getNanoTime(), eventLoop.getEpochMillis()),
+                    () -> flushLingeringBatches(lingeringBatches));
+        }
+        return lingeringBatches;
+    }
+
+    private void flushLingeringBatches(Map<Integer, List<PendingBatch>> batchesByDestination) {
+        linger.recordFlush(eventLoop.getNanoTime());
+        flushBatches(batchesByDestination);
     }
 
     private void flushBatches(Map<Integer, List<PendingBatch>> batchesByDestination) {

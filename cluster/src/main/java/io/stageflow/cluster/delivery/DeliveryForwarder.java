@@ -65,6 +65,7 @@ public final class DeliveryForwarder {
     final LingerPolicy writerLinger = new LingerPolicy(0);
     private final HopChannel channel;
     private final DeliveryCredits credits;
+    private final LongRoundSchedule relaySchedule = new LongRoundSchedule(1);
     private final BatchOutbox relayOutbox;
     private final BatchOutbox leaderOutbox;
     private final BatchOutbox partitionOutbox;
@@ -100,9 +101,9 @@ public final class DeliveryForwarder {
         credits = new DeliveryCredits(environment, membership, groups);
         channel = new HopChannel(environment, rpc, membership, groups);
         // The relay outbox does not linger, because the router already has.
-        relayOutbox = new BatchOutbox(eventLoop, this::sendToRelay);
-        leaderOutbox = new BatchOutbox(eventLoop, this::sendToLeader);
-        partitionOutbox = new BatchOutbox(eventLoop, this::replicateBatches);
+        relayOutbox = new BatchOutbox(eventLoop, null, this::sendToRelay);
+        leaderOutbox = new BatchOutbox(eventLoop, relaySchedule, this::sendToLeader);
+        partitionOutbox = new BatchOutbox(eventLoop, new LongRoundSchedule(2), this::replicateBatches);
         updateGrid();
         channel.registerReceiver(HopChannel.TO_RELAY, this::getMaxRelayNanos, this::forwardToLeader);
         channel.registerReceiver(HopChannel.TO_LEADER, partitionOutbox.linger::getMaxDelayNanos, this::mergeIfLeader);
@@ -153,6 +154,15 @@ public final class DeliveryForwarder {
         } else {
             relayOutbox.addBatch(relayId, batch);
         }
+    }
+
+    boolean hasRelays() {
+        return grid.rowCount > 1;
+    }
+
+    /** Whether this node, as a relay, flushes only once in two rounds. The others then probably do too. */
+    boolean hasLongRounds() {
+        return relaySchedule.hasMajority(environment.getEventLoop().getNanoTime());
     }
 
     private boolean isAvoided(int relayId) {

@@ -50,6 +50,9 @@ public final class DeliveryRouter {
     /** For delays that no member sees or reports: a broken path, a full outbox, or a leader without credits. */
     private static final long STALL_REFUSAL_NANOS = Duration.ofMillis(3500).toNanos();
 
+    /** A writer has a queue per partition, too many to read in every tick. Less than {@link #STALL_REPORT_NANOS}. */
+    private static final long SCAN_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
     /** The first attempts may fail, because no relay knows a new partition's leader yet. */
     private static final int URGENT_ATTEMPTS_AFTER_SPLIT = 3;
 
@@ -113,6 +116,10 @@ public final class DeliveryRouter {
     /** The partitions whose oldest delivery is older than {@link #STALL_REPORT_NANOS}, in ascending order. */
     private List<Integer> stalledPartitionIds = List.of();
 
+    /** The queues that can stall before {@link #nextScanNanos}. */
+    private List<PartitionQueue> oldQueues = List.of();
+
+    private long nextScanNanos;
     private Partitioning partitioning;
 
     public DeliveryRouter(NodeEnvironment environment, Membership membership, DeliveryForwarder forwarder) {
@@ -121,12 +128,9 @@ public final class DeliveryRouter {
         this.membership = membership;
         this.forwarder = forwarder;
         credits = forwarder.getCredits();
+        nextScanNanos = eventLoop.getNanoTime();
         rounds = new RoundTimer(
-                environment,
-                membership.getPeerHealth(),
-                forwarder.writerLinger,
-                () -> flushQueues(lingeringQueues, false),
-                this::flushLateQueues);
+                environment, forwarder, pace -> flushQueues(lingeringQueues, false, pace), this::flushLateQueues);
         partitioning = membership.getMap().partitioning();
         membership.addMapListener(map -> replaceSplitQueues(map.partitioning()));
         Metrics metrics = environment.getMetrics();
@@ -257,7 +261,12 @@ public final class DeliveryRouter {
         long nowNanos = eventLoop.getNanoTime();
         List<Integer> stalledIds = new ArrayList<>();
         Set<Integer> unresponsiveIds = new HashSet<>();
-        for (PartitionQueue queue : nonEmptyQueues) {
+        if (nowNanos - nextScanNanos >= 0) {
+            nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
+            oldQueues = new ArrayList<>(nonEmptyQueues);
+            oldQueues.removeIf(queue -> queue.getOldestAgeNanos(nextScanNanos) <= STALL_REPORT_NANOS);
+        }
+        for (PartitionQueue queue : oldQueues) {
             long ageNanos = queue.getOldestAgeNanos(nowNanos);
             if (ageNanos > STALL_REPORT_NANOS) {
                 stalledIds.add(queue.partitionId);
@@ -287,6 +296,7 @@ public final class DeliveryRouter {
             return findQueue(key);
         }));
         newQueues.forEach(this::scheduleFlush);
+        nextScanNanos = eventLoop.getNanoTime();
     }
 
     private PartitionQueue findQueue(String key) {
@@ -308,7 +318,7 @@ public final class DeliveryRouter {
             queue.isBusy = true;
             lingeringQueues.remove(queue);
             if (urgentQueues.isEmpty()) {
-                eventLoop.schedule(0, () -> flushQueues(urgentQueues, true));
+                eventLoop.schedule(0, () -> flushQueues(urgentQueues, true, RoutedBatch.Pace.EVERY_ROUND));
             }
             urgentQueues.add(queue);
         } else if (lingeringQueues.add(queue)) {
@@ -325,22 +335,26 @@ public final class DeliveryRouter {
         return (queue.isUrgent() || queue.hasTakenOverEntries()) && forwarder.retryBudget.tryAcquire(1);
     }
 
-    private void flushQueues(Set<PartitionQueue> dueQueues, boolean isUrgent) {
+    private void flushQueues(Set<PartitionQueue> dueQueues, boolean isUrgent, RoutedBatch.Pace pace) {
         List<PartitionQueue> flushedQueues = List.copyOf(dueQueues);
         dueQueues.clear();
-        flushedQueues.forEach(queue -> sendBatch(queue, isUrgent));
+        flushedQueues.forEach(queue -> sendBatch(queue, isUrgent, pace));
     }
 
     private void flushLateQueues() {
-        long nowNanos = eventLoop.getNanoTime();
-        Set<PartitionQueue> lateQueues = lingeringQueues.stream()
-                .filter(queue -> queue.failureCount > 0 || queue.getOldestAgeNanos(nowNanos) > 0)
-                .collect(Collectors.toCollection(LinkedHashSet::new));
+        Set<PartitionQueue> lateQueues =
+                lingeringQueues.stream().filter(this::isOverdue).collect(Collectors.toCollection(LinkedHashSet::new));
         lingeringQueues.removeAll(lateQueues);
-        flushQueues(lateQueues, false);
+        flushQueues(lateQueues, false, RoutedBatch.Pace.OVERDUE);
     }
 
-    private void sendBatch(PartitionQueue queue, boolean isUrgent) {
+    private boolean isOverdue(PartitionQueue queue) {
+        return queue.failureCount > 0
+                || queue.hasTakenOverEntries()
+                || queue.getOldestAgeNanos(eventLoop.getNanoTime()) > 0;
+    }
+
+    private void sendBatch(PartitionQueue queue, boolean isUrgent, RoutedBatch.Pace pace) {
         queue.isBusy = true;
         DeliveryBatch.Builder batch = DeliveryBatch.newBuilder()
                 .addAllFloors(floors.tailMap(queue.appliedFloorCount, false).values());
@@ -351,6 +365,7 @@ public final class DeliveryRouter {
                 .setPartitionId(queue.partitionId)
                 .setBatch(batch.build().toByteString())
                 .setIsUrgent(isUrgent)
+                .setPace(isOverdue(queue) ? RoutedBatch.Pace.OVERDUE : pace)
                 .setDeliveryCount(queue.countKeys(entryCount))
                 .build();
         Consumer<BatchOutcome> onOutcome = outcome -> {

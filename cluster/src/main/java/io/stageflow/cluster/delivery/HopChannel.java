@@ -6,7 +6,6 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.HopProgress;
 import io.stageflow.cluster.keyed.proto.HopRequest;
-import io.stageflow.cluster.keyed.proto.HopRequestOrBuilder;
 import io.stageflow.cluster.keyed.proto.RoutedBatch;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
@@ -60,6 +59,8 @@ final class HopChannel {
     private long heldBytes;
     private long nextRequestId;
     private long sentRequestCount;
+    private double medianLatencyNanos;
+    private long medianExpiryNanos;
 
     HopChannel(NodeEnvironment environment, Rpc rpc, Membership membership, RaftGroups groups) {
         this.membership = membership;
@@ -67,6 +68,7 @@ final class HopChannel {
         this.eventLoop = environment.getEventLoop();
         this.rpc = rpc;
         this.groups = groups;
+        this.medianExpiryNanos = eventLoop.getNanoTime();
         // A random origin keeps a report to an earlier process of this node from matching a new request.
         this.nextRequestId = environment.getRandom().nextLong();
         rpc.registerListener(PROGRESS, (_, packet) -> {
@@ -92,9 +94,29 @@ final class HopChannel {
                 : groups.getPreferredLeaderId(partitionId);
     }
 
-    /** The batches of one request are all urgent, or none is. */
-    private static boolean isUrgent(HopRequestOrBuilder request) {
-        return request.getBatchesCount() == 0 || request.getBatches(0).getIsUrgent();
+    /**
+     * Returns how long the receiver may take for {@code request}, if that is {@code normalNanos} in a normal round. The
+     * batches of one request are all urgent, or none is.
+     */
+    private static long computeLingerNanos(HopRequest request, long normalNanos) {
+        if (request.getBatchesCount() == 0 || request.getBatches(0).getIsUrgent()) {
+            return 0;
+        }
+        for (RoutedBatch batch : request.getBatchesList()) {
+            if (batch.getPace() == RoutedBatch.Pace.LONG_ROUNDS) {
+                return normalNanos * 3 / 2;
+            }
+        }
+        return normalNanos;
+    }
+
+    /** The requests of one flush share the result, because it reads the estimate of every peer. */
+    private double getMedianLatencyNanos() {
+        if (eventLoop.getNanoTime() - medianExpiryNanos >= 0) {
+            medianExpiryNanos = eventLoop.getNanoTime() + PROGRESS_INTERVAL_NANOS;
+            medianLatencyNanos = membership.getPeerHealth().getMedianLatencyNanos(Resource.DELIVERY);
+        }
+        return medianLatencyNanos;
     }
 
     /**
@@ -105,7 +127,7 @@ final class HopChannel {
             RpcMethod<HopRequest, HopProgress> method, LongSupplier lingerNanos, Consumer<PendingBatch> receiver) {
         rpc.registerHandler(method, (senderId, packet) -> {
             ReceivedRequest request = new ReceivedRequest(
-                    senderId, packet.message(), isUrgent(packet.message()) ? 0 : lingerNanos.getAsLong());
+                    senderId, packet.message(), computeLingerNanos(packet.message(), lingerNanos.getAsLong()));
             for (int index = 0; index < packet.message().getBatchesCount(); index++) {
                 receiveBatch(request, index, packet.message().getBatches(index), receiver);
             }
@@ -126,20 +148,18 @@ final class HopChannel {
         PeerHealth health = membership.getPeerHealth();
         // When most peers are late, the cluster is saturated, and another path would only add work.
         long timeoutNanos = ControlSettings.DELIVERY_RETRY.getTimeoutNanos(
-                Math.max(
-                        health.getLatencyNanos(nodeId, Resource.DELIVERY),
-                        health.getMedianLatencyNanos(Resource.DELIVERY)),
-                0);
+                Math.max(health.getLatencyNanos(nodeId, Resource.DELIVERY), getMedianLatencyNanos()), 0);
         SentRequest request = new SentRequest(nodeId, batches, timeoutNanos);
-        HopRequest.Builder message = HopRequest.newBuilder().setRequestId(request.requestId);
-        batches.forEach(batch -> message.addBatches(batch.takeMessage()));
-        long lingerNanos = isUrgent(message) ? 0 : maxLingerNanos;
+        HopRequest.Builder builder = HopRequest.newBuilder().setRequestId(request.requestId);
+        batches.forEach(batch -> builder.addBatches(batch.takeMessage()));
+        HopRequest message = builder.build();
+        long lingerNanos = computeLingerNanos(message, maxLingerNanos);
         long dueNanos = eventLoop.getNanoTime() + lingerNanos + PROGRESS_INTERVAL_NANOS;
         incompleteRequests.put(request.requestId, request);
         sentRequestCount++;
         Futures.handleResult(
                 environment,
-                rpc.call(nodeId, method, Packet.of(message.build()), Duration.ofNanos(lingerNanos + timeoutNanos))
+                rpc.call(nodeId, method, Packet.of(message), Duration.ofNanos(lingerNanos + timeoutNanos))
                         .whenComplete((_, _) -> health.recordLatency(
                                 nodeId, Resource.DELIVERY, (double) (eventLoop.getNanoTime() - dueNanos))),
                 response -> {

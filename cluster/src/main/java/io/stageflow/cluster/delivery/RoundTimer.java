@@ -3,18 +3,21 @@ package io.stageflow.cluster.delivery;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.proto.RoutedBatch;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.control.batch.LingerPolicy;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.scheduler.EventLoop;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Starts a writer's rounds. Owned by the event loop.
  *
  * <p>The requests, Raft operations and fsyncs of a round cost the same for few deliveries as for many. A saturated
  * writer therefore skips a round that would have few. All writers skip the same rounds, the odd ones of the wall clock,
- * so relays and leaders have no work in them either. See {@code journal/linger.md}.
+ * so relays and leaders have no work in them either. While the hops follow their {@link LongRoundSchedule}, an
+ * unsaturated writer skips them too. See {@code journal/linger.md}.
  */
 final class RoundTimer {
     /** From this many deliveries, their own cost exceeds that of a round several times. */
@@ -25,9 +28,10 @@ final class RoundTimer {
 
     private final NodeEnvironment environment;
     private final EventLoop eventLoop;
+    private final DeliveryForwarder forwarder;
     private final PeerHealth health;
     private final LingerPolicy linger;
-    private final Runnable flush;
+    private final Consumer<RoutedBatch.Pace> flush;
     private final Runnable flushLate;
     private final long maxSkippedCount;
     private int waitingCount;
@@ -35,11 +39,15 @@ final class RoundTimer {
 
     /** A skipped round runs {@code flushLate} instead of {@code flush}. */
     RoundTimer(
-            NodeEnvironment environment, PeerHealth health, LingerPolicy linger, Runnable flush, Runnable flushLate) {
+            NodeEnvironment environment,
+            DeliveryForwarder forwarder,
+            Consumer<RoutedBatch.Pace> flush,
+            Runnable flushLate) {
         this.environment = environment;
         this.eventLoop = environment.getEventLoop();
-        this.health = health;
-        this.linger = linger;
+        this.forwarder = forwarder;
+        this.health = forwarder.membership.getPeerHealth();
+        this.linger = forwarder.writerLinger;
         this.flush = flush;
         this.flushLate = flushLate;
         this.maxSkippedCount = environment.isEnabled(Mechanism.LONG_ROUNDS)
@@ -51,11 +59,12 @@ final class RoundTimer {
 
     /**
      * Counts a message's deliveries, and returns the time from which they are late. They linger for up to a round here,
-     * or two, and normally for less than half of one at the later hops.
+     * and normally for less than half of one at the later hops. A long round doubles both.
      */
     long addDeliveries(int deliveryCount) {
         waitingCount += deliveryCount;
-        return eventLoop.getNanoTime() + linger.getMaxDelayNanos() * (maySkipRound() ? 5 : 3) / 2;
+        return eventLoop.getNanoTime()
+                + linger.getMaxDelayNanos() * (maySkipRound() || forwarder.hasLongRounds() ? 6 : 3) / 2;
     }
 
     void requestRound() {
@@ -71,10 +80,11 @@ final class RoundTimer {
         eventLoop.schedule(delayNanos, () -> {
             if (isOdd && maySkipRound()) {
                 linger.recordFlush(eventLoop.getNanoTime());
-                eventLoop.schedule(Math.max(0, endNanos - eventLoop.getNanoTime()), this::startRound);
+                eventLoop.schedule(
+                        Math.max(0, endNanos - eventLoop.getNanoTime()), () -> startRound(/* isLong= */ true));
                 flushLate.run();
             } else {
-                startRound();
+                startRound(/* isLong= */ delayNanos > 0 && maySkipRound());
             }
         });
     }
@@ -83,7 +93,7 @@ final class RoundTimer {
     private boolean maySkipRound() {
         return waitingCount < maxSkippedCount
                 && linger.getMaxDelayNanos() >= ControlSettings.MAX_ROUND.toNanos()
-                && isSaturated();
+                && (isSaturated() || forwarder.hasLongRounds());
     }
 
     /** Cycles pause now and then in an overload, and one writer in a skipped round costs every leader an operation. */
@@ -91,10 +101,14 @@ final class RoundTimer {
         return environment.getLoadMonitor().getCycleNanos() > 0 || health.isLocalCpuOverloaded();
     }
 
-    private void startRound() {
+    private void startRound(boolean isLong) {
         isScheduled = false;
         waitingCount = 0;
         linger.recordFlush(eventLoop.getNanoTime());
-        flush.run();
+        // A writer that only follows the majority is no part of it, or long rounds would never end.
+        flush.accept(
+                isLong && isSaturated() && forwarder.hasRelays()
+                        ? RoutedBatch.Pace.LONG_ROUNDS
+                        : RoutedBatch.Pace.EVERY_ROUND);
     }
 }

@@ -3,14 +3,20 @@ package io.stageflow.simulation.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.SimulatedProcess;
 import java.util.Collections;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Six nodes whose stateless stage takes nearly all of their CPU. */
+/** Nodes whose stateless stage takes nearly all of their CPU. */
 class LongRoundTest {
     private static final int NODE_COUNT = 6;
+
+    /** A smaller grid has shorter rounds. */
+    private static final int RELAYED_NODE_COUNT = 2 * NODE_COUNT;
+
     private static final double CAPACITY = NODE_COUNT * 100;
 
     /** A multiple of two rounds. */
@@ -30,6 +36,29 @@ class LongRoundTest {
         assertThat(measureLoad(fixture, 0.5 * CAPACITY).maxDeliveryMillis()).isLessThan(800);
     }
 
+    @Test
+    void relaysAndLeadersFollowTheMajorityOfWriters() {
+        LoadFixture fixture = createFixture(RELAYED_NODE_COUNT, machine -> {
+            if (machine.getNodeId() == 0) {
+                // This writer never counts as saturated.
+                machine.setCoreCount(8);
+                machine.disableMechanism(Mechanism.CYCLES);
+                machine.disableMechanism(Mechanism.ADMISSION_CONTROL);
+            }
+        });
+        fixture.cluster
+                .listRunningNodes()
+                .forEach(node -> node.getDeliveryForwarder().setMinRelayNodeCount(1));
+
+        Measurement measurement = measureLoad(fixture, 4 * CAPACITY);
+
+        double longRoundCount = MEASURED_SECONDS / 1.2;
+        assertThat(measurement.goodput()).isGreaterThan(1.6 * CAPACITY);
+        assertThat(measurement.operationCount()).isLessThan(1.2 * longRoundCount * fixture.map.getPartitionCount());
+        assertThat(measurement.maxDeliveryMillis()).isLessThan(3100);
+        assertThat(measureLoad(fixture, CAPACITY).maxDeliveryMillis()).isLessThan(900);
+    }
+
     private static Measurement measureLoad(LoadFixture fixture, double requestRate) {
         fixture.runLoad(requestRate, 12);
         double startCount = fixture.cluster.sumMetric("delivery_requests");
@@ -41,13 +70,18 @@ class LongRoundTest {
     }
 
     private static LoadFixture createFixture(Mechanism... disabledMechanisms) {
+        return createFixture(
+                NODE_COUNT, machine -> Stream.of(disabledMechanisms).forEach(machine::disableMechanism));
+    }
+
+    private static LoadFixture createFixture(int nodeCount, Consumer<SimulatedMachine<?>> configureMachine) {
         return new LoadFixture(
-                NODE_COUNT,
+                nodeCount,
                 false,
                 (environment, _) -> SimulatedProcess.consumeCpu(environment, (long) (1e9 * NODE_COUNT / CAPACITY)),
                 machine -> {
                     machine.setSharesCores(true);
-                    Stream.of(disabledMechanisms).forEach(machine::disableMechanism);
+                    configureMachine.accept(machine);
                 });
     }
 }
