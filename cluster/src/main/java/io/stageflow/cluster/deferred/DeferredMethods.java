@@ -20,7 +20,7 @@ import io.stageflow.cluster.rpc.RpcMethod;
 /** The requests between the members of a partition. */
 final class DeferredMethods {
     static final RpcMethod<CoverageRequest, CoverageStatus> GET_COVERAGE =
-            new RpcMethod<>(100, "deferred.getCoverage", CoverageRequest.parser(), CoverageStatus.parser());
+            new RpcMethod<>(100, "deferred.getCoverage", CoverageRequest.parser(), CoverageStatus.parser()).asRoutine();
     static final RpcMethod<ProcessRangeRequest, ProcessRangeResponse> PROCESS_RANGE = new RpcMethod<>(
                     101, "deferred.processRange", ProcessRangeRequest.parser(), ProcessRangeResponse.parser())
             .asReplaceable();

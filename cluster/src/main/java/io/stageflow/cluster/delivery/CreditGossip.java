@@ -102,6 +102,9 @@ final class CreditGossip {
 
     /** Returns the limits for the next heartbeat to {@code partnerId}. */
     List<CreditLimit> takeNewLimits(int partnerId) {
+        if (entriesByKey.isEmpty()) {
+            return List.of();
+        }
         long nowNanos = clock.getNanoTime();
         List<Entry> newEntries = entriesByKey.values().stream()
                 .filter(entry -> !entry.informedNodeIds.contains(partnerId) && entry.getRemainingMillis(nowNanos) > 0)

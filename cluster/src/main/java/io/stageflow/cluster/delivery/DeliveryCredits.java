@@ -95,6 +95,10 @@ public final class DeliveryCredits {
     }
 
     public void mergeLimits(int partnerId, List<CreditLimit> limits) {
+        if (limits.isEmpty()) {
+            return;
+        }
+        environment.getLoadMonitor().idleness.recordActivity();
         // The partner's map may be newer.
         int partitionCount = membership.getMap().getPartitionCount();
         limits.stream()

@@ -39,10 +39,10 @@ public final class OutboxSender {
                 String channelName, long startSequence, List<PendingItem> items, ChannelLoad load);
     }
 
-    private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(200);
 
     /** A scan finds the items that arrived in a state transfer, without a call of {@link #onItemAdded}. */
-    private static final int TICKS_PER_SCAN = 8;
+    private static final int TICKS_PER_SCAN = 10;
 
     /** A queue holds what it passes on in this time, which exceeds a delivery's linger and an election. */
     private static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(3);
@@ -83,7 +83,7 @@ public final class OutboxSender {
     }
 
     public void start() {
-        environment.getEventLoop().scheduleRepeatedly(TICK_INTERVAL, () -> {
+        environment.scheduleUnlessIdle(TICK_INTERVAL, () -> {
             outboxes.values().removeIf(outbox -> outbox.getState() == null);
             for (int groupId : groups.listLocalGroups()) {
                 KeyValueReader state = groupId != ClusterMap.MAP_GROUP_ID && groups.isLocalLeader(groupId)

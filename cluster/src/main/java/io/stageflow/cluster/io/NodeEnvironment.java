@@ -1,6 +1,7 @@
 package io.stageflow.cluster.io;
 
 import io.stageflow.control.ControlSettings;
+import io.stageflow.control.load.IdleDetector;
 import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
@@ -70,10 +71,21 @@ public interface NodeEnvironment {
         return getLoadMonitor().getLoad().cpuUtilization() > ControlSettings.MAX_CYCLE_UTILIZATION;
     }
 
-    /** As {@link EventLoop#scheduleRepeatedly}, but a starved node runs {@code task} only every tenth time. */
-    default void scheduleMaintenance(Duration interval, Runnable task) {
+    /** As {@link EventLoop#scheduleRepeatedly}, but an idle node runs {@code task} about once a second at most. */
+    default void scheduleUnlessIdle(Duration interval, Runnable task) {
+        long idleFactor = Math.max(1, IdleDetector.MAINTENANCE_INTERVAL.dividedBy(interval));
         AtomicLong runCount = new AtomicLong();
         getEventLoop().scheduleRepeatedly(interval, () -> {
+            if (!getLoadMonitor().idleness.isIdle() || runCount.incrementAndGet() % idleFactor == 0) {
+                task.run();
+            }
+        });
+    }
+
+    /** As {@link #scheduleUnlessIdle}, but a starved node also runs {@code task} only every tenth time. */
+    default void scheduleMaintenance(Duration interval, Runnable task) {
+        AtomicLong runCount = new AtomicLong();
+        scheduleUnlessIdle(interval, () -> {
             if (runCount.incrementAndGet() % 10 == 0 || !getLoadMonitor().isStarved()) {
                 task.run();
             }

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.control.peer.PeerSelector;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A node's view of the cluster map and of its partners' liveness. Owned by the event loop. */
@@ -32,6 +33,12 @@ public interface Membership {
 
     /** Returns the newest map that this node knows. Thread-safe. */
     ClusterMap getMap();
+
+    /** Returns {@link ClusterMap#listPartners} of this node, without reading all copysets. */
+    List<Integer> listPartners();
+
+    /** Whether all partners are healthy, and their heartbeats on time. */
+    boolean arePartnersQuiet();
 
     /** Calls {@code listener} after each change of {@link #getMap}. */
     void addMapListener(Consumer<ClusterMap> listener);

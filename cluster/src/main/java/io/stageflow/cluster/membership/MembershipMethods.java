@@ -9,7 +9,7 @@ import io.stageflow.cluster.rpc.RpcMethod;
 /** The methods with which nodes spread the cluster map. */
 final class MembershipMethods {
     static final RpcMethod<NodeHeartbeat, NodeHeartbeat> HEARTBEAT =
-            new RpcMethod<>(1, "Heartbeat", NodeHeartbeat.parser(), NodeHeartbeat.parser());
+            new RpcMethod<>(1, "Heartbeat", NodeHeartbeat.parser(), NodeHeartbeat.parser()).asRoutine();
 
     /** The response has no map if the node has none. */
     static final RpcMethod<MapRequest, MapKnowledge> FETCH_MAP =

@@ -15,6 +15,8 @@ import io.stageflow.cluster.membership.proto.MapRequest;
 import io.stageflow.cluster.membership.proto.NodeHeartbeat;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.control.load.LoadMonitor;
+import io.stageflow.control.peer.NodeCondition;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.control.peer.PeerSelector;
 import io.stageflow.core.metrics.Metrics;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,11 +37,23 @@ import org.slf4j.LoggerFactory;
 
 /** Exchanges heartbeats with the node's partners, and keeps the newest cluster map. Owned by the event loop. */
 public final class MembershipService implements Membership {
-    /** Only one in this many heartbeats to or from a starved node has more than health and Raft. */
-    private static final int STARVED_ROUND_INTERVAL = 5;
+    /** Only one in this many heartbeats of an idle node, and to or from a starved one, has all topics. */
+    private static final int COMPLETE_ROUND_INTERVAL = 5;
+
+    /** A longer gap between two rounds may be a lack of CPU, which only the ticks of an active node measure. */
+    private static final long MAX_IDLE_ROUND_GAP_NANOS = HEARTBEAT_INTERVAL.toNanos() * 6 / 5;
+
+    /** Much shorter than the silence of a suspected partner. */
+    private static final long MAX_IDLE_SILENCE_NANOS = HEARTBEAT_INTERVAL.toNanos() * 5 / 4;
+
+    private static final double MAX_IDLE_UTILIZATION = 0.1;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(MembershipService.class);
     private static final List<HeartbeatTopic> TOPICS = List.of(HeartbeatTopic.values());
+    private static final Set<HeartbeatTopic> ALL_TOPICS = EnumSet.allOf(HeartbeatTopic.class);
+    private static final Set<HeartbeatTopic> STARVED_TOPICS = EnumSet.of(HeartbeatTopic.HEALTH, HeartbeatTopic.RAFT);
+    private static final Set<HeartbeatTopic> IDLE_TOPICS =
+            EnumSet.of(HeartbeatTopic.HEALTH, HeartbeatTopic.RAFT, HeartbeatTopic.APPLICATION);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration EPOCH_EXCHANGE_INTERVAL = Duration.ofSeconds(1);
@@ -65,8 +80,13 @@ public final class MembershipService implements Membership {
     private volatile ClusterMap map;
 
     private List<Integer> partnerIds = List.of();
+
+    /** The other nodes that are not lost, in ascending order. */
+    private int[] otherNodeIds = {};
+
     private boolean isFetchingMap;
     private long heartbeatRoundCount;
+    private long lastRoundNanos;
 
     /** Reads the stored map, which blocks, and uses it if it is newer than {@code initialMap}. */
     public MembershipService(NodeEnvironment environment, Rpc rpc, ClusterMap initialMap) {
@@ -115,6 +135,11 @@ public final class MembershipService implements Membership {
     @Override
     public ClusterMap getMap() {
         return map;
+    }
+
+    @Override
+    public List<Integer> listPartners() {
+        return partnerIds;
     }
 
     @Override
@@ -195,6 +220,11 @@ public final class MembershipService implements Membership {
         map = newMap;
         environment.getTransport().setPeers(map.createPeerDirectory());
         partnerIds = map.listPartners(environment.getNodeId());
+        otherNodeIds = map.nodes().values().stream()
+                .filter(node -> node.nodeId() != environment.getNodeId() && node.state() != NodeInfo.State.LOST)
+                .mapToInt(NodeInfo::nodeId)
+                .toArray();
+        environment.getLoadMonitor().idleness.recordActivity();
         peerHealth.setPartners(partnerIds);
         try {
             List.copyOf(listeners).forEach(listener -> listener.accept(map));
@@ -239,20 +269,53 @@ public final class MembershipService implements Membership {
 
     private void sendHeartbeats() {
         healthExchange.updateLocalReport(map, partnerIds);
-        boolean isCompleteRound = ++heartbeatRoundCount % STARVED_ROUND_INTERVAL == 0;
-        boolean isStarved = environment.getLoadMonitor().isStarved();
+        heartbeatRoundCount++;
+        LoadMonitor monitor = environment.getLoadMonitor();
+        updateIdleness(monitor);
         for (int partnerId : partnerIds) {
             NodeHeartbeat.Builder heartbeat = createHeartbeat();
-            boolean isComplete = isCompleteRound || !(isStarved || peerHealth.isStarved(partnerId));
+            Set<HeartbeatTopic> topics = selectTopics(monitor, partnerId);
             for (HeartbeatTopic topic : TOPICS) {
-                HeartbeatExtension extension =
-                        isComplete || topic == HeartbeatTopic.HEALTH || topic == HeartbeatTopic.RAFT
-                                ? extensions.get(topic)
-                                : null;
+                HeartbeatExtension extension = topics.contains(topic) ? extensions.get(topic) : null;
                 heartbeat.addPayloads(extension == null ? ByteString.EMPTY : extension.createPayload(partnerId));
             }
             rpc.send(partnerId, HEARTBEAT, Packet.of(heartbeat.build()));
         }
+    }
+
+    private Set<HeartbeatTopic> selectTopics(LoadMonitor monitor, int partnerId) {
+        if (heartbeatRoundCount % COMPLETE_ROUND_INTERVAL == 0) {
+            return ALL_TOPICS;
+        }
+        if (monitor.isStarved() || peerHealth.isStarved(partnerId)) {
+            return STARVED_TOPICS;
+        }
+        return monitor.idleness.isIdle() ? IDLE_TOPICS : ALL_TOPICS;
+    }
+
+    private void updateIdleness(LoadMonitor monitor) {
+        long nowNanos = environment.getEventLoop().getNanoTime();
+        boolean isQuiet = nowNanos - lastRoundNanos <= MAX_IDLE_ROUND_GAP_NANOS
+                && monitor.getLoad().cpuUtilization() <= MAX_IDLE_UTILIZATION
+                && peerHealth.getCondition(environment.getNodeId()) == NodeCondition.HEALTHY
+                && arePartnersQuiet();
+        lastRoundNanos = nowNanos;
+        if (isQuiet) {
+            monitor.idleness.recordTick();
+        } else {
+            monitor.idleness.recordActivity();
+        }
+    }
+
+    @Override
+    public boolean arePartnersQuiet() {
+        for (int partnerId : partnerIds) {
+            if (peerHealth.getSilenceNanos(partnerId) > MAX_IDLE_SILENCE_NANOS
+                    || peerHealth.getCondition(partnerId) != NodeCondition.HEALTHY) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /**
@@ -260,17 +323,13 @@ public final class MembershipService implements Membership {
      * nodes.
      */
     private void exchangeEpochOutsidePartners() {
-        int[] nodeIds = map.nodes().values().stream()
-                .filter(node -> node.nodeId() != environment.getNodeId() && node.state() != NodeInfo.State.LOST)
-                .mapToInt(NodeInfo::nodeId)
-                .toArray();
-        if (nodeIds.length == 0) {
+        if (otherNodeIds.length == 0) {
             return;
         }
-        int successorIndex = (-Arrays.binarySearch(nodeIds, environment.getNodeId()) - 1) % nodeIds.length;
+        int successorIndex = (-Arrays.binarySearch(otherNodeIds, environment.getNodeId()) - 1) % otherNodeIds.length;
         boolean isIsolated = partnerIds.stream().allMatch(this::isSuspected);
         sendEpochOutsidePartners(
-                nodeIds[isIsolated ? environment.getRandom().nextInt(nodeIds.length) : successorIndex]);
+                otherNodeIds[isIsolated ? environment.getRandom().nextInt(otherNodeIds.length) : successorIndex]);
     }
 
     private void sendEpochOutsidePartners(int nodeId) {

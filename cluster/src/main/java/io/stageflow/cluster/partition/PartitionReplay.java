@@ -95,7 +95,7 @@ public final class PartitionReplay {
     }
 
     public void start() {
-        environment.getEventLoop().scheduleRepeatedly(POLL_INTERVAL, () -> {
+        environment.scheduleUnlessIdle(POLL_INTERVAL, () -> {
             replays.values().removeIf(Replay::isObsolete);
             for (int partitionId : listReplayingPartitions()) {
                 if (busyPartitionIds.add(partitionId)) {

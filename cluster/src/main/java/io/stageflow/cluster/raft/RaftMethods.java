@@ -13,13 +13,13 @@ import java.util.List;
 /** The requests between the Raft components of different nodes. */
 public final class RaftMethods {
     public static final RpcMethod<GroupMessageBatch, GroupMessageBatch> MESSAGES =
-            new RpcMethod<>(50, "raft.messages", GroupMessageBatch.parser(), GroupMessageBatch.parser());
+            new RpcMethod<>(50, "raft.messages", GroupMessageBatch.parser(), GroupMessageBatch.parser()).asRoutine();
     public static final RpcMethod<GroupRequest, LeaderHint> REPLICATE =
             new RpcMethod<>(51, "raft.replicate", GroupRequest.parser(), LeaderHint.parser());
     public static final RpcMethod<GroupRequest, LeaderHint> QUERY =
             new RpcMethod<>(52, "raft.query", GroupRequest.parser(), LeaderHint.parser(), /* isReadOnly= */ true);
     public static final RpcMethod<GroupRequest, LeaderHint> FIND_LEADER =
-            new RpcMethod<>(53, "raft.findLeader", GroupRequest.parser(), LeaderHint.parser());
+            new RpcMethod<>(53, "raft.findLeader", GroupRequest.parser(), LeaderHint.parser()).asRoutine();
     public static final RpcMethod<GroupRequest, ReplicaReport> PROBE =
             new RpcMethod<>(54, "raft.probe", GroupRequest.parser(), ReplicaReport.parser());
     public static final RpcMethod<StateChunkRequest, StateChunk> READ_STATE =

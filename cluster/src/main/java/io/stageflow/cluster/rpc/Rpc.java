@@ -217,6 +217,7 @@ public final class Rpc implements Transport.Receiver {
 
     @Override
     public void onDisconnect(int nodeId) {
+        environment.getLoadMonitor().idleness.recordActivity();
         pendingCalls.entrySet().stream()
                 .filter(entry -> entry.getValue().nodeId() == nodeId)
                 .map(Map.Entry::getKey)
@@ -236,11 +237,18 @@ public final class Rpc implements Transport.Receiver {
     }
 
     private boolean sendRequest(int nodeId, RpcMethod<?, ?> method, long requestId, Packet<?> request) {
+        recordActivity(method);
         if (nodeId == environment.getNodeId()) {
             eventLoop.execute(() -> dispatchRequest(nodeId, method.id(), requestId, request));
             return true;
         }
         return sendPacket(nodeId, method.id(), requestId, request);
+    }
+
+    private void recordActivity(RpcMethod<?, ?> method) {
+        if (!method.isRoutine()) {
+            environment.getLoadMonitor().idleness.recordActivity();
+        }
     }
 
     private boolean sendPacket(int nodeId, int methodId, long requestId, Packet<?> packet) {
@@ -281,6 +289,7 @@ public final class Rpc implements Transport.Receiver {
         if (registration == null) {
             return;
         }
+        recordActivity(registration.method());
         try {
             registration.handler().handleRequest(senderNodeId, request).whenComplete((response, failure) -> {
                 if (failure != null) {

@@ -13,6 +13,7 @@ import io.stageflow.cluster.queue.ExecutionContext;
 import io.stageflow.cluster.queue.GraphRequest;
 import io.stageflow.cluster.queue.StageRequirements;
 import io.stageflow.control.ControlSettings;
+import io.stageflow.control.load.IdleDetector;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.OverloadReason;
@@ -23,6 +24,7 @@ import io.stageflow.core.graph.Upload;
 import io.stageflow.core.metrics.LatencyHistogram;
 import io.stageflow.core.scheduler.EventLoop;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +51,7 @@ public final class DurableSource {
     static final double ORDINARY_PRIORITY = 1;
 
     private static final int STARVED_TICK_FACTOR = 3;
+    private static final Duration IDLE_TICK_INTERVAL = Duration.ofMillis(600);
 
     private final ExecutionContext context;
     private final Graph<?> graph;
@@ -64,6 +67,7 @@ public final class DurableSource {
     private final boolean isPartitionRefusalEnabled;
     private final Map<OverloadReason, LongAdder> refusalCounts = new EnumMap<>(OverloadReason.class);
     private boolean hasOpened;
+    private boolean isTickScheduled;
     private volatile @Nullable OverloadReason closedReason = OverloadReason.NOT_READY;
 
     public DurableSource(
@@ -120,8 +124,31 @@ public final class DurableSource {
         }
     }
 
-    /** Starts the ticks. Their intervals are random, because a fixed one can lock onto the period of a CPU quota. */
+    /** Starts the ticks. */
     public void start(DeferredRunner deferredRunner, Takeovers takeovers) {
+        IdleDetector idleness = context.environment().getLoadMonitor().idleness;
+        idleness.addActivityListener(() -> {
+            if (!isTickScheduled) {
+                scheduleTick(deferredRunner, takeovers);
+            }
+        });
+        context.environment().getEventLoop().scheduleRepeatedly(IDLE_TICK_INTERVAL, () -> {
+            if (!isTickScheduled) {
+                endTick(0, deferredRunner.getAdmissionPressure(), takeovers);
+            }
+            if (closedReason != null || memory.getLoad() > 0) {
+                idleness.recordActivity();
+            }
+        });
+        scheduleTick(deferredRunner, takeovers);
+    }
+
+    /** The intervals are random, because a fixed one can lock onto the period of a CPU quota. */
+    private void scheduleTick(DeferredRunner deferredRunner, Takeovers takeovers) {
+        isTickScheduled = !context.environment().getLoadMonitor().idleness.isIdle();
+        if (!isTickScheduled) {
+            return;
+        }
         EventLoop eventLoop = context.environment().getEventLoop();
         // Each tick of a starved node is a wake-up with cold caches, and it admits nothing.
         long meanNanos = (isCpuStarved() ? STARVED_TICK_FACTOR : 1) * ControlSettings.LOAD_TICK_NANOS;
@@ -129,7 +156,7 @@ public final class DurableSource {
         long dueNanos = eventLoop.getNanoTime() + intervalNanos;
         eventLoop.schedule(intervalNanos, () -> {
             endTick(eventLoop.measureDelayNanos(dueNanos), deferredRunner.getAdmissionPressure(), takeovers);
-            start(deferredRunner, takeovers);
+            scheduleTick(deferredRunner, takeovers);
         });
     }
 

@@ -134,6 +134,11 @@ public final class TakeoverCoordinator implements DurableSource.Takeovers {
     }
 
     public void setStalledPartitions(int writerNodeId, List<Integer> partitionIds) {
+        if (partitionIds.isEmpty()) {
+            stalledPartitionIdsByWriter.remove(writerNodeId);
+            return;
+        }
+        environment.getLoadMonitor().idleness.recordActivity();
         // The writer's map may be newer.
         int partitionCount = membership.getMap().getPartitionCount();
         stalledPartitionIdsByWriter.put(
@@ -144,13 +149,7 @@ public final class TakeoverCoordinator implements DurableSource.Takeovers {
     /** A former partner sends no heartbeat that would replace its last report. */
     private List<Integer> listStalledPartitions(int writerNodeId) {
         List<Integer> partitionIds = stalledPartitionIdsByWriter.getOrDefault(writerNodeId, List.of());
-        return partitionIds.isEmpty()
-                        || membership
-                                .getMap()
-                                .listPartners(environment.getNodeId())
-                                .contains(writerNodeId)
-                ? partitionIds
-                : List.of();
+        return partitionIds.isEmpty() || membership.listPartners().contains(writerNodeId) ? partitionIds : List.of();
     }
 
     private void checkStream(OpenStream stream) {

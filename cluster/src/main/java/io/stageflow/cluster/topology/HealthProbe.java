@@ -21,7 +21,7 @@ import java.util.function.IntPredicate;
 /** Reports this node's {@link NodeHealth} and collects that of other nodes. Owned by the event loop. */
 final class HealthProbe {
     private static final RpcMethod<MapRequest, NodeHealth> GET_HEALTH =
-            new RpcMethod<>(3, "GetHealth", MapRequest.parser(), NodeHealth.parser());
+            new RpcMethod<>(3, "GetHealth", MapRequest.parser(), NodeHealth.parser()).asRoutine();
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** A degraded node still provides redundancy, so it is replaced this many times later than a silent one. */
@@ -89,7 +89,7 @@ final class HealthProbe {
                 .mapToInt(Copyset::copysetId)
                 .filter(isCopysetComplete)
                 .forEach(health::addCompleteCopysetIds);
-        map.listPartners(environment.getNodeId()).stream()
+        membership.listPartners().stream()
                 .filter(partnerId ->
                         membership.getPeerHealth().getSilenceNanos(partnerId) >= replacementDelay.toNanos())
                 .forEach(health::addDownNodeIds);

@@ -5,6 +5,10 @@ import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -13,6 +17,7 @@ import java.util.function.LongSupplier;
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final CyclingIoLoop nettyLoop;
     private final Consumer<Throwable> defectHandler;
+    private final Map<Duration, List<Runnable>> repeatedTasksByInterval = new HashMap<>();
 
     /** Creates a loop that handles every event at once. */
     public NettyEventLoop(String threadName, Consumer<Throwable> defectHandler) {
@@ -41,15 +46,25 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         return () -> future.cancel(false);
     }
 
+    /** The tasks of one interval share a timer, so the first run can be early. */
     @Override
     public void scheduleRepeatedly(Duration interval, Runnable task) {
+        runOnLoop(() -> repeatedTasksByInterval
+                .computeIfAbsent(interval, _ -> {
+                    List<Runnable> tasks = new CopyOnWriteArrayList<>();
+                    scheduleTasks(interval.toNanos(), tasks);
+                    return tasks;
+                })
+                .add(task));
+    }
+
+    private void scheduleTasks(long intervalNanos, List<Runnable> tasks) {
         // Slightly shorter delays move every task to a multiple of its interval on the wall clock. An idle node then
         // wakes up once for all of them, and for the heartbeats of its partners.
-        long intervalNanos = interval.toNanos();
         long phaseNanos = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) % intervalNanos;
         schedule(intervalNanos - Math.min(phaseNanos, intervalNanos / 20), () -> {
-            task.run();
-            scheduleRepeatedly(interval, task);
+            tasks.forEach(Runnable::run);
+            scheduleTasks(intervalNanos, tasks);
         });
     }
 

@@ -24,6 +24,7 @@ public final class LoadMonitor {
     private static final int OVERLOAD_TICKS = (int) (ControlSettings.LASTING_OVERLOAD_NANOS / LOAD_TICK_NANOS);
 
     public final StarvationDetector starvation = new StarvationDetector();
+    public final IdleDetector idleness = new IdleDetector();
 
     private final Hysteresis starvedFlag = new Hysteresis(1, STARVATION_HOLD_TICKS, STARVATION_HOLD_TICKS);
     private final Hysteresis lastingOverloadFlag = new Hysteresis(OVERLOAD_TICKS, OVERLOAD_TICKS, OVERLOAD_TICKS);

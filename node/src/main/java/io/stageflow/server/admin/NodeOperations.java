@@ -40,7 +40,7 @@ public final class NodeOperations {
             int nodeId, @Nullable T value, @Nullable String error, double responseSeconds) {}
 
     private static final RpcMethod<StringValue, Int32Value> RUN_OPERATION =
-            new RpcMethod<>(120, "admin operation", StringValue.parser(), Int32Value.parser());
+            new RpcMethod<>(120, "admin operation", StringValue.parser(), Int32Value.parser()).asRoutine();
 
     // Platform threads, because virtual ones wait for as long as an application's sessions use all carriers.
     private final Executor executor = Executors.newCachedThreadPool(

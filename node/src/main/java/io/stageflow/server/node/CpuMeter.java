@@ -180,8 +180,12 @@ final class CpuMeter {
             }
         }
         starvation.setWaitingForCpu(isSuspect && measureWaitShare(nowNanos) > MIN_STARVED_WAIT_SHARE);
-        if (isSampleDue && !starvation.isStarved()) {
-            reportUtilization(environment, measureUtilization(nowNanos));
+        if (isSampleDue
+                && !starvation.isStarved()
+                && !environment.getLoadMonitor().idleness.isIdle()) {
+            boolean hasEarlierThreads = !lastThreads.isEmpty();
+            double threadUtilization = measureUtilization(nowNanos);
+            reportUtilization(environment, hasEarlierThreads ? threadUtilization : Math.min(1, processUtilization));
         } else if (isSampleDue) {
             measureAvailableCores(nowNanos);
             lastThreads = Map.of();

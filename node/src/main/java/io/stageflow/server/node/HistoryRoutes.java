@@ -72,7 +72,7 @@ final class HistoryRoutes {
                     }
                 });
         Membership membership = node.getMembership();
-        membership.getMap().listPartners(environment.getNodeId()).stream()
+        membership.listPartners().stream()
                 .filter(membership::isSuspected)
                 .forEach(nodeId -> conditions.add("node " + nodeId + " does not answer"));
         double newAcceptedCount = sumMetric("source_accepted_requests");

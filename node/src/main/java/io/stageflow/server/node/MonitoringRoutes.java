@@ -136,7 +136,7 @@ public final class MonitoringRoutes {
     }
 
     private List<Integer> listLivePartnerIds() {
-        return node.getMembership().getMap().listPartners(environment.getNodeId()).stream()
+        return node.getMembership().listPartners().stream()
                 .filter(partnerId ->
                         node.getMembership().getPeerHealth().getSilenceNanos(partnerId) < MAX_HEARTBEAT_AGE.toNanos())
                 .toList();

@@ -137,7 +137,8 @@ public final class ReplicatedLog implements MessageLog {
         context.membership().registerHeartbeatExtension(Membership.HeartbeatTopic.MESSAGE_LOG, new Heartbeats());
         maintenance.start();
         EventLoop eventLoop = context.environment().getEventLoop();
-        eventLoop.scheduleRepeatedly(STREAM_CHECK_INTERVAL, () -> opener.ensureStream(appender.listOwnCopysetIds()));
+        context.environment()
+                .scheduleUnlessIdle(STREAM_CHECK_INTERVAL, () -> opener.ensureStream(appender.listOwnCopysetIds()));
         eventLoop.schedule(CHECKPOINT_INTERVAL.toNanos(), this::persistCheckpoints);
     }
 

@@ -10,6 +10,7 @@ import io.stageflow.cluster.log.proto.ReleaseEntry;
 import io.stageflow.cluster.log.proto.ReleaseList;
 import io.stageflow.cluster.log.proto.SegmentEntry;
 import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.control.load.IdleDetector;
 import io.stageflow.control.peer.DiskBalance;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
@@ -335,7 +336,10 @@ public final class LogStore {
     private void recordFreeSpace(long measuredBytes) {
         freeBytes = measuredBytes;
         diskFill = DiskBalance.computeFill(segments.sumKnownSizeBytes(), freeBytes);
-        environment.getEventLoop().schedule(SPACE_CHECK_INTERVAL.toNanos(), this::checkFreeSpace);
+        Duration interval = environment.getLoadMonitor().idleness.isIdle()
+                ? IdleDetector.MAINTENANCE_INTERVAL
+                : SPACE_CHECK_INTERVAL;
+        environment.getEventLoop().schedule(interval.toNanos(), this::checkFreeSpace);
     }
 
     private void flushIndexIfDue(long indexedBytes) {

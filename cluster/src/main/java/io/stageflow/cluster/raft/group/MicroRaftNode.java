@@ -6,6 +6,7 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.statemachine.InternalCommitAware;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.LeaderBackoffResetTask;
@@ -13,6 +14,7 @@ import io.microraft.model.RaftModelFactory;
 import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.statemachine.StateMachine;
 import io.stageflow.cluster.raft.group.MicroRaftCodec.Endpoint;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,9 @@ final class MicroRaftNode {
     final RaftNode api;
 
     private final RaftNodeImpl node;
+    private @Nullable RaftGroupMembersState listedMembers;
+    private List<Integer> otherMemberIds = List.of();
+    private List<Integer> otherVoterIds = List.of();
 
     MicroRaftNode(RaftNode api) {
         this.api = api;
@@ -76,15 +81,27 @@ final class MicroRaftNode {
     }
 
     List<Integer> listOtherMemberIds() {
-        return node.state().remoteMembers().stream()
-                .map(MicroRaftCodec::getNodeId)
-                .toList();
+        updateMemberIds();
+        return otherMemberIds;
     }
 
     List<Integer> listOtherVoterIds() {
-        return node.state().remoteVotingMembers().stream()
-                .map(MicroRaftCodec::getNodeId)
-                .toList();
+        updateMemberIds();
+        return otherVoterIds;
+    }
+
+    /** Every tick and query needs the ids. MicroRaft replaces its immutable members when they change. */
+    @SuppressWarnings("ReferenceEquality")
+    private void updateMemberIds() {
+        if (listedMembers != node.state().effectiveGroupMembers()) {
+            listedMembers = node.state().effectiveGroupMembers();
+            otherMemberIds = listNodeIds(node.state().remoteMembers());
+            otherVoterIds = listNodeIds(node.state().remoteVotingMembers());
+        }
+    }
+
+    private static List<Integer> listNodeIds(Collection<RaftEndpoint> endpoints) {
+        return endpoints.stream().map(MicroRaftCodec::getNodeId).toList();
     }
 
     /** Whether this node and the other voters that satisfy {@code isCounted} are a majority. */

@@ -179,6 +179,9 @@ public final class RequestRouter {
     public void onTick() {
         activeRoutes.removeIf(route -> route.pendingRequests.isEmpty());
         reachability.onTick();
+        if (activeRoutes.isEmpty()) {
+            return;
+        }
         Map<Integer, List<Route>> routesByNodeId = new LinkedHashMap<>();
         for (Route route : activeRoutes.stream()
                 .filter(this::isLookupDue)

@@ -24,6 +24,7 @@ import io.stageflow.cluster.raft.proto.WalRecord;
 import io.stageflow.cluster.raft.recovery.StateSender;
 import io.stageflow.cluster.raft.wal.WriteAheadLog;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.control.load.IdleDetector;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.metrics.Metrics;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -49,7 +51,14 @@ public final class MicroRaftGroups implements RaftGroups {
     /** Per replica: the entries of a few seconds. */
     private static final int SIGNIFICANT_BACKLOG_ENTRY_COUNT = 16;
 
+    /** An idle node runs one tick in this many. */
+    private static final int IDLE_TICK_FACTOR = 5;
+
+    /** A silent partner ends the idleness in the third tick after its last heartbeat. */
+    private static final int OWED_TICK_COUNT = 2;
+
     private final RaftContext context;
+    private final IdleDetector idleness;
     private final GroupStateMachine partitionStateMachine;
     private final GroupStateMachine mapStateMachine;
     private final WriteAheadLog wal;
@@ -61,6 +70,7 @@ public final class MicroRaftGroups implements RaftGroups {
     private List<Integer> partnerIds = List.of();
     private List<Integer> sourceGroupIds = List.of();
     private long tickCount;
+    private boolean hasSkippedTicks;
 
     public MicroRaftGroups(
             NodeEnvironment environment,
@@ -69,6 +79,7 @@ public final class MicroRaftGroups implements RaftGroups {
             GroupStateMachine partitionStateMachine,
             GroupStateMachine mapStateMachine) {
         this.context = new RaftContext(environment, rpc, membership);
+        this.idleness = environment.getLoadMonitor().idleness;
         this.partitionStateMachine = partitionStateMachine;
         this.mapStateMachine = mapStateMachine;
         this.wal = new WriteAheadLog(environment, context.background, context.health, new WalOwner());
@@ -120,7 +131,7 @@ public final class MicroRaftGroups implements RaftGroups {
         context.membership.registerHeartbeatExtension(Membership.HeartbeatTopic.RAFT, new Heartbeats());
         context.membership.addMapListener(this::updateMap);
         context.environment.scheduleMaintenance(RaftContext.TICK_INTERVAL, wal::checkStore);
-        context.environment.getEventLoop().scheduleRepeatedly(RaftContext.TICK_INTERVAL, this::onTick);
+        context.environment.getEventLoop().scheduleRepeatedly(RaftContext.TICK_INTERVAL, this::onTimer);
     }
 
     @Override
@@ -316,9 +327,27 @@ public final class MicroRaftGroups implements RaftGroups {
                 || (append.getEntriesCount() > 0 && append.getPrevious().getIndex() >= append.getCommitIndex());
     }
 
-    private void onTick() {
+    /** While a node is idle, every heartbeat resets the timeouts that its ticks advance. */
+    private void onTimer() {
+        tickCount++;
+        if (idleness.isIdle() && !context.membership.arePartnersQuiet()) {
+            idleness.recordActivity();
+        }
+        if (idleness.isIdle() && tickCount % IDLE_TICK_FACTOR != 0) {
+            hasSkippedTicks = true;
+            router.onTick();
+            return;
+        }
+        if (hasSkippedTicks && !idleness.isIdle()) {
+            hasSkippedTicks = false;
+            IntStream.range(0, OWED_TICK_COUNT).forEach(_ -> runTick());
+        }
+        runTick();
+    }
+
+    private void runTick() {
         // A starved node that only follows has little to decide.
-        if (++tickCount % 2 == 0
+        if (tickCount % 2 == 0
                 && context.health.isStarved(context.nodeId)
                 && replicas.values().stream()
                         .allMatch(replica -> replica.getLeaderId() != null && replica.getLeadership() == null)) {
@@ -341,6 +370,9 @@ public final class MicroRaftGroups implements RaftGroups {
                 balancer.balanceGroup(groupId, leadership);
             }
             sendHeartbeatsOutsidePartners(replica);
+            if (!replica.isQuiescent() || wal.isFailing()) {
+                idleness.recordActivity();
+            }
         }
         router.onTick();
         context.highWaterMarks.onTick();
@@ -351,9 +383,10 @@ public final class MicroRaftGroups implements RaftGroups {
 
     /** A node may lag only as far as its disk and the memory for log positions allow. */
     private void limitLogs() {
-        long positionBytes = replicas.values().stream()
-                .mapToLong(replica -> replica.log.getPositionBytes())
-                .sum();
+        long positionBytes = 0;
+        for (Replica replica : replicas.values()) {
+            positionBytes += replica.log.getPositionBytes();
+        }
         long backlogCount = countBacklogEntries();
         context.environment
                 .getLoadMonitor()
@@ -370,9 +403,11 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     private long countBacklogEntries() {
-        return replicas.values().stream()
-                .mapToLong(replica -> replica.log.getCommitIndex() - replica.state.getIndex())
-                .sum();
+        long entryCount = 0;
+        for (Replica replica : replicas.values()) {
+            entryCount += replica.log.getCommitIndex() - replica.state.getIndex();
+        }
+        return entryCount;
     }
 
     /** While a group moves, some of its members share no copyset, and exchange no node heartbeats. */
@@ -386,6 +421,8 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     private final class Heartbeats implements Membership.HeartbeatExtension {
+        private final Map<Integer, ByteString> lastPayloadsByPartnerId = new HashMap<>();
+
         @Override
         public ByteString createPayload(int partnerNodeId) {
             GroupMessageBatch.Builder batch = GroupMessageBatch.newBuilder();
@@ -395,12 +432,19 @@ public final class MicroRaftGroups implements RaftGroups {
                     batch.addMessages(heartbeat);
                 }
             }
-            partnerIds.stream().filter(context.membership::isSuspected).forEach(batch::addSuspectedNodeIds);
+            for (int partnerId : partnerIds) {
+                if (context.membership.isSuspected(partnerId)) {
+                    batch.addSuspectedNodeIds(partnerId);
+                }
+            }
             return batch.setIsUnwritable(wal.isFailing()).build().toByteString();
         }
 
         @Override
         public void onPayload(int partnerNodeId, ByteString payload) throws InvalidProtocolBufferException {
+            if (!payload.equals(lastPayloadsByPartnerId.put(partnerNodeId, payload))) {
+                idleness.recordActivity();
+            }
             GroupMessageBatch batch = GroupMessageBatch.parseFrom(payload);
             context.partnerAbsences.recordHeartbeat(
                     partnerNodeId, batch.getSuspectedNodeIdsList(), batch.getIsUnwritable());

@@ -29,7 +29,6 @@ import io.stageflow.core.scheduler.Clock;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,6 +107,16 @@ final class Replica {
     /** Whether the state is caught up, and not known to differ from those of both other members. */
     boolean canAnswerClients() {
         return isCaughtUp() && checksums.isStateTrusted();
+    }
+
+    /** Whether the replica awaits nothing but the next heartbeat or request. */
+    boolean isQuiescent() {
+        return getLeaderId() != null
+                && receiver == null
+                && canAnswerClients()
+                && state.getIndex() == log.getLastIndex()
+                && !isDemoted()
+                && context.membership.getMap().getGroupCopyset(groupId).move() == null;
     }
 
     void replayRecord(WalRecord record, long walPosition) {
@@ -193,9 +202,12 @@ final class Replica {
     /** Returns the members with which this replica exchanges heartbeats: its followers, or its leader. */
     List<Integer> listPeerIds() {
         Leadership leadership = getLeadership();
-        return leadership != null
-                ? leadership.listFollowerIds()
-                : Stream.ofNullable(getLeaderId()).toList();
+        return leadership != null ? leadership.listFollowerIds() : listLeaderId();
+    }
+
+    private List<Integer> listLeaderId() {
+        Integer leaderId = getLeaderId();
+        return leaderId == null ? List.of() : List.of(leaderId);
     }
 
     private @Nullable GroupMessage createRoleHeartbeat(int partnerId) {

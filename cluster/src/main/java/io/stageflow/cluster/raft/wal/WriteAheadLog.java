@@ -41,6 +41,7 @@ public final class WriteAheadLog {
     private static final Duration FLUSH_RETRY_DELAY = Duration.ofSeconds(10);
     private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
     private static final int SCRUBS_PER_UNAWAITED_WRITE = 4;
+    private static final int IDLE_SCRUB_FACTOR = 10;
     private static final int SCRUB_STEP_BYTES = 512 << 10;
 
     /** A checkpoint at this age leaves an idle node almost nothing to scrub, and bounds the replay of a quiet one. */
@@ -157,6 +158,7 @@ public final class WriteAheadLog {
     }
 
     private void queueRecord(WalRecord record) {
+        environment.getLoadMonitor().idleness.recordActivity();
         pending.records.add(record);
         pending.sizeBytes += WalSegments.getStoredSizeBytes(record);
     }
@@ -274,7 +276,9 @@ public final class WriteAheadLog {
                         && endPosition - firstPosition > MIN_AGED_SEGMENT_SIZE_BYTES)) {
             requestNewSegment();
         }
-        if (startPosition == endPosition || environment.getLoadMonitor().isStarved()) {
+        if (startPosition == endPosition
+                || environment.getLoadMonitor().isStarved()
+                || (environment.getLoadMonitor().idleness.isIdle() && scrubCount % IDLE_SCRUB_FACTOR != 0)) {
             scheduleScrub();
             return;
         }
