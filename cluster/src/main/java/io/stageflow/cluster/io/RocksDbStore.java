@@ -67,6 +67,9 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
      */
     static final int FILTERED_PREFIX_BYTES = 24;
 
+    /** A node probes its store several times a second, so no unused iterator retains a compacted file for long. */
+    static final int PROBES_PER_ITERATOR = 64;
+
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
     /** Each shard has a lock. There is about one per thread that reads partitions, and at least two. */
@@ -91,6 +94,9 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private final Options options;
     final RocksDB database;
     private final View currentView;
+    private final ReusableIterator prefixIterator;
+    private final ReusableIterator totalOrderIterator;
+    private final AtomicLong probeCount = new AtomicLong();
     private final AtomicBoolean isFailureLogged = new AtomicBoolean();
     private final AtomicLong flushCount = new AtomicLong();
     private volatile boolean requiresRestart;
@@ -140,6 +146,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                         .setPinL0FilterAndIndexBlocksInCache(true));
         database = RocksDB.open(options, directory.toString());
         currentView = new View(null);
+        prefixIterator = new ReusableIterator(database, /* isTotalOrder= */ false);
+        totalOrderIterator = new ReusableIterator(database, /* isTotalOrder= */ true);
         try {
             checkLiveFiles();
             if (database.getLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_SIZE_BYTES) {
@@ -190,6 +198,9 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
     @Override
     public WriteStatus probeWrite() {
+        if (probeCount.incrementAndGet() % PROBES_PER_ITERATOR == 0) {
+            releaseIterators();
+        }
         try (WriteBatch emptyBatch = new WriteBatch()) {
             database.write(writeOptions, emptyBatch);
             return requiresRestart ? WriteStatus.FAILED : WriteStatus.WRITABLE;
@@ -274,6 +285,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
             }
             database.flush(flushOptions);
             flushCount.incrementAndGet();
+            releaseIterators();
         } catch (RocksDBException exception) {
             throw convertFailure(exception);
         }
@@ -287,12 +299,19 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     /** Frees the native resources. No other thread may use the store during or after this call. */
     @Override
     public void close() {
+        prefixIterator.close();
+        totalOrderIterator.close();
         currentView.close();
         database.close();
         options.close();
         writeOptions.close();
         bloomFilter.close();
         blockCache.close();
+    }
+
+    private void releaseIterators() {
+        prefixIterator.releaseIterator();
+        totalOrderIterator.releaseIterator();
     }
 
     /** Only a start reads the manifest otherwise. */
@@ -409,18 +428,25 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
             if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
                 return;
             }
-            try (Slice upperBound = new Slice(endKey);
-                    ReadOptions rangeOptions = new ReadOptions(readOptions)
-                            .setTotalOrderSeek(Arrays.mismatch(startKey, endKey) < FILTERED_PREFIX_BYTES)
-                            .setIterateUpperBound(upperBound);
-                    RocksIterator iterator = database.newIterator(rangeOptions)) {
-                iterator.seek(startKey);
-                while (iterator.isValid() && visitor.visitEntry(iterator.key(), iterator.value())) {
-                    iterator.next();
+            boolean isTotalOrder = Arrays.mismatch(startKey, endKey) < FILTERED_PREFIX_BYTES;
+            try {
+                if (snapshot != null
+                        || !(isTotalOrder ? totalOrderIterator : prefixIterator).tryScan(startKey, endKey, visitor)) {
+                    scanWithNewIterator(startKey, endKey, isTotalOrder, visitor);
                 }
-                iterator.status();
             } catch (RocksDBException exception) {
                 throw convertFailure(exception);
+            }
+        }
+
+        private void scanWithNewIterator(byte[] startKey, byte[] endKey, boolean isTotalOrder, EntryVisitor visitor)
+                throws RocksDBException {
+            try (Slice upperBound = new Slice(endKey);
+                    ReadOptions rangeOptions = new ReadOptions(readOptions)
+                            .setTotalOrderSeek(isTotalOrder)
+                            .setIterateUpperBound(upperBound);
+                    RocksIterator iterator = database.newIterator(rangeOptions)) {
+                ReusableIterator.visitEntries(iterator, startKey, visitor);
             }
         }
 

@@ -305,8 +305,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
                 .setQuery(command.getAlternativeQuery())
                 .build();
         // The repetition of an applied command must get the stored result.
-        return applier.needsCommand(state, query)
-                        || state.get(createCommandKey(command.getStream(), command.getCommandId())) != null
+        return applier.needsCommand(state, query) || findStoredResult(state, command) != null
                 ? null
                 : query.toByteArray();
     }
@@ -472,8 +471,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
         if (getReplayId(state) != 0 && !storesRefusal) {
             return NO_RESULT;
         }
-        // An earlier application of this command would have raised lowestPendingId.
-        byte[] storedResult = command.getLowestPendingId() > lowestPendingId ? null : state.get(resultKey);
+        byte[] storedResult = findStoredResult(state, command);
         if (storedResult != null) {
             return storedResult;
         }
@@ -491,6 +489,15 @@ public final class KeyedStateMachine implements GroupStateMachine {
                         .toByteArray();
         state.put(resultKey, result);
         return result;
+    }
+
+    /** An earlier application of the command would have raised the lowest pending id, which the store caches. */
+    private static byte @Nullable [] findStoredResult(KeyValueReader state, KeyedCommand command) {
+        StreamKey stream = command.getStream();
+        return command.getLowestPendingId()
+                        > readNumber(state, createStreamKey(stream, PartitionLayout.LOWEST_PENDING_COMMAND))
+                ? null
+                : state.get(createCommandKey(stream, command.getCommandId()));
     }
 
     private static byte[] removeReleases(KeyValueTransaction state, CompletedReleases releases) {

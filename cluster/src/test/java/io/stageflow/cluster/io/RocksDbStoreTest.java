@@ -111,6 +111,72 @@ class RocksDbStoreTest {
         }
     }
 
+    @Test
+    void consecutiveAndNestedScansSeeAllEarlierChanges() throws IOException {
+        Random random = new Random(1);
+        NavigableSet<byte[]> expectedKeys = new TreeSet<>(Arrays::compareUnsigned);
+        try (RocksDbStore store = RocksDbStore.open(directory, MEMORY_BYTES)) {
+            for (int step = 1; step <= 20_000; step++) {
+                int prefixNumber = random.nextInt(4);
+                byte[] startKey = createNumberedKey(prefixNumber, random.nextInt(2000));
+                byte[] endKey = createNumberedKey(prefixNumber + random.nextInt(2), random.nextInt(2000));
+                store.write(List.of(new KeyValueStore.Mutation(startKey, new byte[200])));
+                expectedKeys.add(startKey);
+                if (step % 1000 == 0) {
+                    store.flush();
+                }
+                if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
+                    continue;
+                }
+                if (step % 300 == 0) {
+                    store.deleteRange(startKey, endKey);
+                    expectedKeys.subSet(startKey, endKey).clear();
+                }
+                int maxCount = 1 + random.nextInt(60);
+                List<byte[]> keys = new ArrayList<>();
+                store.scan(startKey, endKey, (entryKey, _) -> {
+                    if (keys.isEmpty()) {
+                        store.scan(createNumberedKey(0, 0), createNumberedKey(0, 1), (_, _) -> true);
+                    }
+                    return keys.add(entryKey) && keys.size() < maxCount;
+                });
+                assertThat(keys.toArray())
+                        .isEqualTo(expectedKeys.subSet(startKey, endKey).stream()
+                                .limit(maxCount)
+                                .toArray());
+            }
+        }
+    }
+
+    @Test
+    void unusedIteratorRetainsNoCompactedFile() throws Exception {
+        byte[] value = new byte[64];
+        new SplittableRandom(1).nextBytes(value);
+        try (RocksDbStore store = RocksDbStore.open(directory, MEMORY_BYTES)) {
+            store.write(List.of(new KeyValueStore.Mutation(createKey(1), value)));
+            store.flush();
+            assertThat(listKeys(store)).containsExactly(1);
+            store.write(List.of(new KeyValueStore.Mutation(createKey(1), null)));
+            // Files that do not overlap would only be moved.
+            putKeys(store, 0, 2);
+            store.database.compactRange();
+            assertThat(isInAnyFile(store, value)).isTrue();
+
+            for (int count = 0; count < RocksDbStore.PROBES_PER_ITERATOR; count++) {
+                assertThat(store.probeWrite()).isEqualTo(KeyValueStore.WriteStatus.WRITABLE);
+            }
+
+            assertThat(isInAnyFile(store, value)).isFalse();
+        }
+    }
+
+    private static byte[] createNumberedKey(int prefixNumber, int number) {
+        return ByteBuffer.allocate(RocksDbStore.FILTERED_PREFIX_BYTES + Integer.BYTES)
+                .putInt(0, prefixNumber)
+                .putInt(RocksDbStore.FILTERED_PREFIX_BYTES, number)
+                .array();
+    }
+
     /** Returns a key that ends just before, at or after the end of the filtered prefix. */
     private static byte[] createLongKey(Random random, int prefixNumber) {
         int prefixBytes = RocksDbStore.FILTERED_PREFIX_BYTES;

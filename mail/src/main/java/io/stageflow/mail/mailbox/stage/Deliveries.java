@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The delivered messages of INBOX and Junk.
@@ -33,6 +34,8 @@ final class Deliveries {
 
     /** Sessions write most checkpoints of INBOX, and each one that a delivery writes reads a cold mailbox. */
     private static final int INBOX_CHECKPOINT_INTERVAL = 4 * CHECKPOINT_INTERVAL;
+
+    private static final int MAX_READ_AHEAD_COUNT = 64;
 
     private Deliveries() {}
 
@@ -74,15 +77,17 @@ final class Deliveries {
 
     /** Whether a delivery follows {@code checkpoint}. It ignores those that version 1 has left pending. */
     static boolean hasUncountedDelivery(KeyedView state, int folderId, FolderState checkpoint) {
-        AtomicBoolean hasDelivery = new AtomicBoolean();
+        // The command that follows scans the same range, and the store caches only a range that was read to its end.
+        AtomicInteger deliveryCount = new AtomicInteger();
         if (Folders.isPermanent(folderId)) {
             MailboxLayout.DELIVERY.scanEntries(
-                    state, folderId, checkpoint.getDeliveries().getLastSequence() + 1, Long.MAX_VALUE, (_, _) -> {
-                        hasDelivery.set(true);
-                        return false;
-                    });
+                    state,
+                    folderId,
+                    checkpoint.getDeliveries().getLastSequence() + 1,
+                    Long.MAX_VALUE,
+                    (_, _) -> deliveryCount.incrementAndGet() < MAX_READ_AHEAD_COUNT);
         }
-        return hasDelivery.get();
+        return deliveryCount.get() > 0;
     }
 
     /** Makes the stored state of a folder include all its deliveries. */

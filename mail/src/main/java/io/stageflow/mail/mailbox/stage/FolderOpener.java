@@ -21,7 +21,7 @@ final class FolderOpener {
 
     private FolderOpener() {}
 
-    /** Whether there are messages to claim, or the folder has no UIDVALIDITY yet. It reads at most three entries. */
+    /** Whether there are messages to claim, or the folder has no UIDVALIDITY yet. */
     static boolean needsCommand(KeyedView state, FolderOpening opening) {
         if (!MailboxVersions.hasVersion4(state)
                 || !(opening.getClaimsRecent() || Folders.isPermanent(opening.getName()))) {
