@@ -37,8 +37,8 @@ public interface Membership {
     /** Returns {@link ClusterMap#listPartners} of this node, without reading all copysets. */
     List<Integer> listPartners();
 
-    /** Whether all partners are healthy, and their heartbeats on time. */
-    boolean arePartnersQuiet();
+    /** Whether the next heartbeat of any partner is overdue by a quarter of the interval. */
+    boolean isAnyHeartbeatLate();
 
     /** Calls {@code listener} after each change of {@link #getMap}. */
     void addMapListener(Consumer<ClusterMap> listener);

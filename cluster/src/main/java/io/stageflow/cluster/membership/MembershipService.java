@@ -295,27 +295,33 @@ public final class MembershipService implements Membership {
 
     private void updateIdleness(LoadMonitor monitor) {
         long nowNanos = environment.getEventLoop().getNanoTime();
-        boolean isQuiet = nowNanos - lastRoundNanos <= MAX_IDLE_ROUND_GAP_NANOS
-                && monitor.getLoad().cpuUtilization() <= MAX_IDLE_UTILIZATION
-                && peerHealth.getCondition(environment.getNodeId()) == NodeCondition.HEALTHY
-                && arePartnersQuiet();
-        lastRoundNanos = nowNanos;
-        if (isQuiet) {
-            monitor.idleness.recordTick();
-        } else {
+        if (monitor.getLoad().cpuUtilization() > MAX_IDLE_UTILIZATION || isAnyNodeUnhealthy()) {
             monitor.idleness.recordActivity();
+        } else if (nowNanos - lastRoundNanos > MAX_IDLE_ROUND_GAP_NANOS || isAnyHeartbeatLate()) {
+            monitor.idleness.recordDelay();
+        } else {
+            monitor.idleness.recordTick();
         }
+        lastRoundNanos = nowNanos;
+    }
+
+    private boolean isAnyNodeUnhealthy() {
+        for (int partnerId : partnerIds) {
+            if (peerHealth.getCondition(partnerId) != NodeCondition.HEALTHY || isSuspected(partnerId)) {
+                return true;
+            }
+        }
+        return peerHealth.getCondition(environment.getNodeId()) != NodeCondition.HEALTHY;
     }
 
     @Override
-    public boolean arePartnersQuiet() {
+    public boolean isAnyHeartbeatLate() {
         for (int partnerId : partnerIds) {
-            if (peerHealth.getSilenceNanos(partnerId) > MAX_IDLE_SILENCE_NANOS
-                    || peerHealth.getCondition(partnerId) != NodeCondition.HEALTHY) {
-                return false;
+            if (peerHealth.getSilenceNanos(partnerId) > MAX_IDLE_SILENCE_NANOS) {
+                return true;
             }
         }
-        return true;
+        return false;
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.stageflow.control.load;
 
+import io.stageflow.control.ControlSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ public final class IdleDetector {
     private static final int MIN_QUIET_TICK_COUNT = 50;
 
     private final List<Runnable> listeners = new ArrayList<>();
-    private int quietTickCount;
+    private int remainingTickCount = MIN_QUIET_TICK_COUNT;
     private volatile boolean isIdle;
 
     /** Thread-safe. */
@@ -25,13 +26,22 @@ public final class IdleDetector {
         return isIdle;
     }
 
-    /** Calls {@code listener} whenever the node stops being idle, within the call of {@link #recordActivity}. */
+    /** Calls {@code listener} whenever the node stops being idle, within the call that causes that. */
     public void addActivityListener(Runnable listener) {
         listeners.add(listener);
     }
 
     public void recordActivity() {
-        quietTickCount = 0;
+        postponeIdleness(MIN_QUIET_TICK_COUNT);
+    }
+
+    /** Notes a late heartbeat or timer. A busy host causes many, and a failure keeps causing them. */
+    public void recordDelay() {
+        postponeIdleness(ControlSettings.CONDITION_ONSET_TICKS);
+    }
+
+    private void postponeIdleness(int tickCount) {
+        remainingTickCount = Math.max(remainingTickCount, tickCount);
         if (isIdle) {
             isIdle = false;
             listeners.forEach(Runnable::run);
@@ -40,7 +50,7 @@ public final class IdleDetector {
 
     /** Called once per heartbeat interval. */
     public void recordTick() {
-        if (!isIdle && ++quietTickCount >= MIN_QUIET_TICK_COUNT) {
+        if (!isIdle && --remainingTickCount == 0) {
             isIdle = true;
         }
     }

@@ -330,8 +330,8 @@ public final class MicroRaftGroups implements RaftGroups {
     /** While a node is idle, every heartbeat resets the timeouts that its ticks advance. */
     private void onTimer() {
         tickCount++;
-        if (idleness.isIdle() && !context.membership.arePartnersQuiet()) {
-            idleness.recordActivity();
+        if (idleness.isIdle() && context.membership.isAnyHeartbeatLate()) {
+            idleness.recordDelay();
         }
         if (idleness.isIdle() && tickCount % IDLE_TICK_FACTOR != 0) {
             hasSkippedTicks = true;
