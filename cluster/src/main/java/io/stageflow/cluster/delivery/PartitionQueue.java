@@ -10,6 +10,7 @@ import io.stageflow.cluster.partition.PartitionLayout;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,9 @@ final class PartitionQueue {
         final PartitionQueue queue;
         final DeliveryRouter.Route route;
         final DeliveryRecord.Builder record = DeliveryRecord.newBuilder();
-        private int sizeBytes;
+        /** The result of {@code record}, from the time that the entry is ready. */
+        private DeliveryRecord readyRecord = DeliveryRecord.getDefaultInstance();
+
         private boolean isSent;
         /** The start of the entry's age, which excludes the time that it may linger. */
         private long dueNanos;
@@ -100,7 +103,7 @@ final class PartitionQueue {
 
     void addReadyEntry(Entry entry, long dueNanos) {
         entry.dueNanos = dueNanos;
-        entry.sizeBytes = entry.record.build().getSerializedSize();
+        entry.readyRecord = entry.record.build();
         readyEntries.add(entry);
         countEntry(entry, 1);
     }
@@ -128,7 +131,7 @@ final class PartitionQueue {
     }
 
     private void countEntry(Entry entry, int delta) {
-        readyBytes += (long) delta * entry.sizeBytes;
+        readyBytes += (long) delta * entry.readyRecord.getSerializedSize();
         awaitedCount += entry.route.isAwaited ? delta : 0;
         takenOverCount += entry.route.isOwn ? 0 : delta;
     }
@@ -152,10 +155,12 @@ final class PartitionQueue {
 
     /** Returns the keys of the first {@code entryCount} entries. */
     int countKeys(int entryCount) {
-        return readyEntries.stream()
-                .limit(entryCount)
-                .mapToInt(entry -> entry.record.getKeysCount())
-                .sum();
+        int keyCount = 0;
+        Iterator<Entry> entries = readyEntries.iterator();
+        for (int index = 0; index < entryCount; index++) {
+            keyCount += entries.next().record.getKeysCount();
+        }
+        return keyCount;
     }
 
     /**
@@ -168,7 +173,7 @@ final class PartitionQueue {
         StreamId streamId = null;
         StreamDeliveries.Builder deliveries = null;
         for (Entry entry : readyEntries) {
-            DeliveryRecord record = entry.record.build();
+            DeliveryRecord record = entry.readyRecord;
             sizeBytes += record.getSerializedSize();
             if (entryCount > 0 && sizeBytes > MAX_REQUEST_SIZE_BYTES) {
                 break;

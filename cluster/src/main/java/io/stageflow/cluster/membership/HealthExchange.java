@@ -23,7 +23,7 @@ final class HealthExchange implements Membership.HeartbeatExtension {
 
     private final Map<Integer, Float> availableCoresByPartnerId = new HashMap<>();
     private final Map<Integer, Float> coldnessByPartnerId = new HashMap<>();
-    private Map<Integer, Integer> slowNodeLifetimes = Map.of();
+    private int[] slowNodeLifetimes = {};
     private double coldness;
 
     HealthExchange(NodeEnvironment environment, PeerHealth health) {
@@ -114,7 +114,9 @@ final class HealthExchange implements Membership.HeartbeatExtension {
                 .setColdness((float) coldness)
                 .setSendTimeNanos(nowNanos);
         if (!health.isSlow(partnerNodeId)) {
-            payload.putAllSlowNodeLifetimeMillis(slowNodeLifetimes);
+            for (int value : slowNodeLifetimes) {
+                payload.addSlowNodeLifetimes(value);
+            }
         }
         Long offsetNanos = clockOffsetNanos.remove(partnerNodeId);
         if (offsetNanos != null) {
@@ -132,7 +134,7 @@ final class HealthExchange implements Membership.HeartbeatExtension {
         long nowNanos = getNanoTime();
         clockOffsetNanos.put(partnerNodeId, payload.getSendTimeNanos() - nowNanos);
         health.recordStarvation(partnerNodeId, payload.getIsStarved());
-        health.slowNodes.mergeLifetimes(payload.getSlowNodeLifetimeMillisMap());
+        health.slowNodes.mergeLifetimes(payload::getSlowNodeLifetimes, payload.getSlowNodeLifetimesCount());
         availableCoresByPartnerId.put(partnerNodeId, payload.getAvailableCores());
         coldnessByPartnerId.put(partnerNodeId, payload.getColdness());
         if (payload.hasEchoTimeNanos()) {

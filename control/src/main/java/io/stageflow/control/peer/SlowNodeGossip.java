@@ -1,7 +1,8 @@
 package io.stageflow.control.peer;
 
+import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,8 +17,16 @@ public final class SlowNodeGossip {
     /** Exceeds the time that a heartbeat travels, so that no entry circulates forever. */
     private static final int HOP_MILLIS = 100;
 
+    private static final class Entry {
+        long expiryNanos;
+
+        Entry(long expiryNanos) {
+            this.expiryNanos = expiryNanos;
+        }
+    }
+
     private final LongSupplier clock;
-    private final Map<Integer, Long> expiryNanosByNodeId = new TreeMap<>();
+    private final Map<Integer, Entry> entriesByNodeId = new HashMap<>();
 
     SlowNodeGossip(LongSupplier clock) {
         this.clock = clock;
@@ -26,31 +35,44 @@ public final class SlowNodeGossip {
     /** One stall starts no entry. */
     void recordCondition(int partnerId, NodeCondition condition) {
         if (condition == NodeCondition.SLOW || (condition == NodeCondition.STALLED && isSlow(partnerId))) {
-            expiryNanosByNodeId.put(partnerId, clock.getAsLong() + LIFETIME_NANOS);
+            extendEntry(partnerId, clock.getAsLong() + LIFETIME_NANOS);
         }
     }
 
     boolean isSlow(int nodeId) {
-        Long expiryNanos = expiryNanosByNodeId.get(nodeId);
-        return expiryNanos != null && expiryNanos - clock.getAsLong() > 0;
+        Entry entry = entriesByNodeId.get(nodeId);
+        return entry != null && entry.expiryNanos - clock.getAsLong() > 0;
     }
 
-    /** Returns the remaining milliseconds by node id, for a heartbeat. */
-    public Map<Integer, Integer> listLifetimes() {
-        expiryNanosByNodeId.keySet().removeIf(nodeId -> !isSlow(nodeId));
-        Map<Integer, Integer> lifetimes = new TreeMap<>();
+    /** Returns pairs of a node id and its remaining milliseconds, for a heartbeat. */
+    public int[] listLifetimes() {
         long nowNanos = clock.getAsLong();
-        expiryNanosByNodeId.forEach(
-                (nodeId, expiryNanos) -> lifetimes.put(nodeId, (int) ((expiryNanos - nowNanos) / 1_000_000)));
+        entriesByNodeId.values().removeIf(entry -> entry.expiryNanos - nowNanos <= 0);
+        int[] lifetimes = new int[2 * entriesByNodeId.size()];
+        int index = 0;
+        for (Map.Entry<Integer, Entry> entry : entriesByNodeId.entrySet()) {
+            lifetimes[index++] = entry.getKey();
+            lifetimes[index++] = (int) ((entry.getValue().expiryNanos - nowNanos) / 1_000_000);
+        }
         return lifetimes;
     }
 
-    /** Merges the result of a partner's {@link #listLifetimes}. */
-    public void mergeLifetimes(Map<Integer, Integer> lifetimes) {
+    /** Merges a partner's {@link #listLifetimes}, which has {@code length} elements. */
+    public void mergeLifetimes(IntUnaryOperator lifetimes, int length) {
         long nowNanos = clock.getAsLong();
-        lifetimes.forEach((nodeId, millis) -> expiryNanosByNodeId.merge(
-                nodeId,
-                nowNanos + (millis - HOP_MILLIS) * 1_000_000L,
-                (oldNanos, newNanos) -> newNanos - oldNanos > 0 ? newNanos : oldNanos));
+        for (int index = 0; index + 1 < length; index += 2) {
+            extendEntry(
+                    lifetimes.applyAsInt(index),
+                    nowNanos + (lifetimes.applyAsInt(index + 1) - HOP_MILLIS) * 1_000_000L);
+        }
+    }
+
+    private void extendEntry(int nodeId, long expiryNanos) {
+        Entry entry = entriesByNodeId.get(nodeId);
+        if (entry == null) {
+            entriesByNodeId.put(nodeId, new Entry(expiryNanos));
+        } else if (expiryNanos - entry.expiryNanos > 0) {
+            entry.expiryNanos = expiryNanos;
+        }
     }
 }

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,11 +43,16 @@ final class WitnessChecks {
     @Nullable
     Check startCheck(int groupId, int leaderId) {
         List<Integer> memberIds = context.getCopysetNodeIds(groupId);
-        return Stream.concat(Stream.of(preferredWitnessIds.getOrDefault(groupId, context.nodeId)), memberIds.stream())
-                .filter(nodeId -> nodeId != leaderId && memberIds.contains(nodeId) && canAsk(nodeId))
-                .findFirst()
-                .map(nodeId -> new Check(groupId, nodeId))
-                .orElse(null);
+        int preferredId = preferredWitnessIds.getOrDefault(groupId, context.nodeId);
+        if (preferredId != leaderId && memberIds.contains(preferredId) && canAsk(preferredId)) {
+            return new Check(groupId, preferredId);
+        }
+        for (int memberId : memberIds) {
+            if (memberId != leaderId && canAsk(memberId)) {
+                return new Check(groupId, memberId);
+            }
+        }
+        return null;
     }
 
     private boolean canAsk(int nodeId) {
