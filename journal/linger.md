@@ -112,3 +112,32 @@ The real operations did not fall, because the signal was wrong. It was the event
 kept every round alive. A node that refuses requests with a loaded CPU now skips too. That has not run on real nodes of this size.
 
 Pushed records had stayed in a relay's budget until their batch's outcome, which two rounds' worth would have filled. They are now freed when they are passed on.
+
+## Hops that follow long rounds
+
+On 300 real nodes a leader still submitted 14.3 operations a second, in the overload as at half of peak. Four partitions in rounds of 1.2 s need 3.3. The count was the schedule's maximum: a later hop flushes twice per round for late batches,
+and among 300 writers one is always late or unsaturated. Requests to relays and leaders were 43 a second instead of 27. These costs are per second, so a quarter-core node pays twice the share.
+
+| Option | Verdict |
+|---|---|
+| A saturated hop skips flushes | Not built. One hot leader would delay its mail in a cluster at half of peak |
+| Each batch says whether it may wait | Not built. One unsaturated writer causes the flush again |
+| A hop follows the majority of its batches; repeated and late ones are exempt | Not enough. The unsaturated writer flushed in odd rounds, missed its next one, and became late every time: 327 operations where 240 suffice |
+| **The same, and a writer follows its own relay's majority without counting toward it** | Chosen: 240 |
+| A grid of three dimensions | Not built. It would cut a node's peers among 1,000 from 62 to 27, but send each summary three times |
+
+A hop now has one chance per round, so it follows the previous one by 250 ms instead of 75. Grids with one row keep the old schedule: they have few writers, and their flushes were already merged.
+
+100 simulated saturated nodes, of which five never count as saturated, with 0 to 60 ms between nodes and no readers. Per node and second, for 6 s:
+
+| | Before | After |
+|---|---|---|
+| Raft operations with deliveries | 5.7 | 3.5 |
+| Requests to relays and leaders | 22.6 | 19.3 |
+| Socket writes | 128 | 115 |
+| Delivery: median; p99, ms | 989; 1,672 | 1,371; 2,017 |
+
+The simulated loops are more punctual than real ones, so the first column understates the real counts. With a node's power cut during long rounds, twelve nodes had a p99 of 3.4 s and a maximum of 4.2 s.
+
+Two more costs grew with the cluster, and were removed by their frames in the 300 nodes' profile, without a timing. Each admission tick read the age of all of a writer's queues (0.25% of the CPU); it now reads those that can stall within 2 s.
+Each request computed the median latency of all peers (0.2%, and quadratic in the grid's side); a flush now shares it.

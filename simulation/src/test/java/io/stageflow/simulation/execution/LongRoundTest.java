@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.SimulatedProcess;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -38,6 +39,32 @@ class LongRoundTest {
 
     @Test
     void relaysAndLeadersFollowTheMajorityOfWriters() {
+        LoadFixture fixture = createRelayedFixture();
+
+        Measurement measurement = measureLoad(fixture, 4 * CAPACITY);
+
+        double longRoundCount = MEASURED_SECONDS / 1.2;
+        assertThat(measurement.goodput()).isGreaterThan(1.6 * CAPACITY);
+        assertThat(measurement.operationCount()).isLessThan(1.2 * longRoundCount * fixture.map.getPartitionCount());
+        assertThat(measurement.maxDeliveryMillis()).isLessThan(3100);
+        assertThat(measureLoad(fixture, CAPACITY).maxDeliveryMillis()).isLessThan(900);
+    }
+
+    @Test
+    void deliversPastAFailedRelayAndLeaderInLongRounds() {
+        LoadFixture fixture = createRelayedFixture();
+        fixture.runLoad(4 * CAPACITY, 10);
+
+        fixture.cluster.getMachine(5).cutPower();
+        LoadFixture.Period period = fixture.runLoad(4 * CAPACITY, 10);
+        fixture.simulation.advanceTime(Duration.ofSeconds(3));
+
+        assertThat(fixture.undeliveredAcknowledgmentNanos).isEmpty();
+        assertThat(Collections.max(period.deliveryMillis)).isLessThan(10_000);
+        assertThat(LoadFixture.computePercentile(period.deliveryMillis, 0.99)).isLessThan(5000);
+    }
+
+    private static LoadFixture createRelayedFixture() {
         LoadFixture fixture = createFixture(RELAYED_NODE_COUNT, machine -> {
             if (machine.getNodeId() == 0) {
                 // This writer never counts as saturated.
@@ -49,14 +76,7 @@ class LongRoundTest {
         fixture.cluster
                 .listRunningNodes()
                 .forEach(node -> node.getDeliveryForwarder().setMinRelayNodeCount(1));
-
-        Measurement measurement = measureLoad(fixture, 4 * CAPACITY);
-
-        double longRoundCount = MEASURED_SECONDS / 1.2;
-        assertThat(measurement.goodput()).isGreaterThan(1.6 * CAPACITY);
-        assertThat(measurement.operationCount()).isLessThan(1.2 * longRoundCount * fixture.map.getPartitionCount());
-        assertThat(measurement.maxDeliveryMillis()).isLessThan(3100);
-        assertThat(measureLoad(fixture, CAPACITY).maxDeliveryMillis()).isLessThan(900);
+        return fixture;
     }
 
     private static Measurement measureLoad(LoadFixture fixture, double requestRate) {
