@@ -148,7 +148,7 @@ public final class DeliveryCredits {
         } else if (isDegraded && startedPartitionIds.get(partitionId) && !hasStalled()) {
             gossip.publishRate(partitionId, false, 0);
         }
-        if (groups.getLeaderTerm(partitionId) > 0) {
+        if (!startedPartitionIds.get(partitionId) && groups.getLeaderTerm(partitionId) > 0) {
             startedPartitionIds.set(partitionId);
         }
     }

@@ -38,6 +38,10 @@ public record ClusterMap(
     /** The id of the Raft group that stores the map. The group id of a partition is its partition id. */
     public static final int MAP_GROUP_ID = -1;
 
+    public ClusterMap {
+        copysets = CopysetList.copyOf(copysets);
+    }
+
     public ClusterMap(
             long epoch,
             Map<Integer, NodeInfo> nodes,
@@ -60,7 +64,7 @@ public record ClusterMap(
 
     /** Whether {@code nodeId} has a slot, or had one that is still being copied. */
     public boolean holdsData(int nodeId) {
-        return copysets.stream().anyMatch(copyset -> copyset.holdsData(nodeId));
+        return !listCopysets(nodeId).isEmpty() || copysets.stream().anyMatch(copyset -> copyset.holdsData(nodeId));
     }
 
     public ClusterMap withoutNode(int nodeId) {
@@ -226,9 +230,7 @@ public record ClusterMap(
     }
 
     public List<Copyset> listCopysets(int nodeId) {
-        return copysets.stream()
-                .filter(copyset -> copyset.nodeIds().contains(nodeId))
-                .toList();
+        return CopysetList.copyOf(copysets).listCopysets(nodeId);
     }
 
     /** Returns the other members of the copysets of {@code nodeId}, in ascending order. */

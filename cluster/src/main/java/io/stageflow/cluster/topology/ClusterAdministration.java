@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -61,10 +62,14 @@ public final class ClusterAdministration {
 
     /** Called on the event loop. */
     public void start() {
+        AtomicLong unsettledCount = new AtomicLong(countUnsettledCopysets(membership.getMap()));
+        membership.addMapListener(map -> unsettledCount.set(countUnsettledCopysets(map)));
         environment
                 .getMetrics()
-                .registerGauge("membership_unsettled_copysets", "Copysets with a lost member or a moving slot", () ->
-                        (double) countUnsettledCopysets(membership.getMap()));
+                .registerGauge(
+                        "membership_unsettled_copysets",
+                        "Copysets with a lost member or a moving slot",
+                        unsettledCount::doubleValue);
         Metrics metrics = environment.getMetrics();
         metrics.registerGauge(
                 "membership_pending_partitions",

@@ -69,6 +69,11 @@ public final class MicroRaftGroups implements RaftGroups {
     private final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
     private List<Integer> partnerIds = List.of();
     private List<Integer> sourceGroupIds = List.of();
+
+    /** The result of {@link #listLocalGroups}, which most periodic tasks need, or null after a change. */
+    private @Nullable List<Integer> localGroupIds;
+
+    private int listedPartitionCount;
     private long tickCount;
     private boolean hasSkippedTicks;
 
@@ -206,7 +211,12 @@ public final class MicroRaftGroups implements RaftGroups {
 
     @Override
     public List<Integer> listLocalGroups() {
-        return List.copyOf(getMappedReplicas().keySet());
+        ClusterMap map = context.membership.getMap();
+        if (localGroupIds == null || listedPartitionCount != map.getPartitionCount()) {
+            listedPartitionCount = map.getPartitionCount();
+            localGroupIds = List.copyOf(getMappedReplicas().keySet());
+        }
+        return localGroupIds;
     }
 
     /** After a start, the stored map may lack a new partition. Its replica only answers probes until the map has it. */
@@ -278,6 +288,7 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     private void updateMap(ClusterMap map) {
+        localGroupIds = null;
         partnerIds = map.listPartners(context.nodeId);
         IntStream.range(ClusterMap.MAP_GROUP_ID, map.getPartitionCount())
                 .filter(groupId -> map.getGroupCopyset(groupId).nodeIds().contains(context.nodeId))
@@ -296,10 +307,11 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     private Replica openReplica(int groupId) {
-        return replicas.computeIfAbsent(
-                groupId,
-                id -> new Replica(
-                        context, id, wal, id == ClusterMap.MAP_GROUP_ID ? mapStateMachine : partitionStateMachine));
+        return replicas.computeIfAbsent(groupId, id -> {
+            localGroupIds = null;
+            return new Replica(
+                    context, id, wal, id == ClusterMap.MAP_GROUP_ID ? mapStateMachine : partitionStateMachine);
+        });
     }
 
     private void handleMessages(int senderId, GroupMessageBatch batch) {
