@@ -345,10 +345,9 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         return isStopping;
     }
 
-    /** Whether the node leads no group and has no undelivered request, or no partner could take them over. */
+    /** Whether the node leads no group and has no undelivered request, or no healthy partner could take them over. */
     public boolean isHandoverComplete() {
-        return membership.getMap().listPartners(environment.getNodeId()).stream()
-                        .allMatch(membership.getPeerHealth()::isAvoided)
+        return !membership.getPeerHealth().hasHealthyPartner()
                 || (executor.streamUndeliveredRequests().findAny().isEmpty()
                         && groups.listReplicaStatuses().stream()
                                 .noneMatch(status -> status.phase() == ReplicaStatus.Phase.LEADER));
