@@ -33,3 +33,22 @@ Only the registries, in one process, with eight partners each and the benchmark'
 
 **A new sender that retries after one minute, as the benchmark's do, is recognized less often in a large cluster.** One that waits longer is recognized more often. The 41% include refusals from before the tables
 were full, and should fall toward the partners' share of the cluster. Real nodes have not run this at that size.
+
+## Winning back the early retry
+
+The same registries ran for 18 minutes. **Three minutes had been misleading**: they end before the nodes know the spam networks, whose refusals are a class of their own. Afterwards the table is full of *those*,
+and the rule stopped every forwarding for their sake. It also oscillated: every 10 minutes the entries were old enough, and the flood returned.
+
+Cells are the mean and the range of five samples from minute 6 to 18 (four in the first row), on 100 nodes, in one deterministic run each:
+
+| A partner's refusal is forwarded | Recognized after 60 s | After 5 minutes | After 10 | Merging, ms/s per node |
+|---|---|---|---|---|
+| Always | 96% (92-100) | 6% (0-15) | 0% | 3.2 |
+| If it evicts no entry under 10 minutes old | 18% (9-30) | 25% (6-67) | 5% | 1.6 |
+| **The same for a suspected network. Otherwise, if under 14 of the bucket's 16 entries are recent and unsuspected** | 66% (54-85) | 17% (8-32) | 1% | 2.2 |
+
+The last is the present rule. In the third minute it recognizes only 18%, for 1.3 ms/s against 1.0.
+
+**No rule recognizes a retry after 5 to 15 minutes in such a storm**, and most mail servers wait that long. About 5,400 unsuspected addresses a second are refused, so a table of a million holds all of them for three minutes.
+An unrecognized retry competes like a first attempt. The design that scales is not built: send each refusal to the one node that its hash selects, and let that node announce the senders that it sees twice. It needs
+state that is routed by key, and recognizes the third attempt instead of the second.

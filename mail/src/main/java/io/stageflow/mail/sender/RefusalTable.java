@@ -27,6 +27,9 @@ final class RefusalTable {
     /** An entry of a suspected network is replaced like another that is this many times older. */
     private static final int SUSPECTED_AGE_FACTOR = 8;
 
+    /** A bucket with this many recent entries of unsuspected networks passes no further one on. */
+    private static final int MAX_FORWARDING_ENTRY_COUNT = BUCKET_SIZE * 7 / 8;
+
     private final int[] entries = new int[ENTRY_COUNT];
     private final LongArrayFIFOQueue unsharedKeys = new LongArrayFIFOQueue();
     private final LongArrayFIFOQueue unsharedSuspectedKeys = new LongArrayFIFOQueue();
@@ -42,8 +45,8 @@ final class RefusalTable {
     }
 
     /**
-     * Records a refusal. A first one is passed on, after this node's own, so it spreads beyond the partners, unless it
-     * has replaced a recent entry.
+     * Records a refusal. A first one is passed on, after this node's own, so it spreads beyond the partners, unless the
+     * table would then forget recent entries of its kind. Those of suspected networks yield to the others.
      */
     void recordRefusal(long key, boolean isSuspected, boolean isLocal, long epochSecond) {
         long hash = HashCommon.murmurHash3(key);
@@ -51,8 +54,9 @@ final class RefusalTable {
         if (isMatch(entries[index], hash, epochSecond)) {
             return;
         }
-        boolean hasCapacity = entries[index] == 0
-                || getAgeSeconds(entries[index], epochSecond) >= SenderRegistry.MIN_RETENTION_SECONDS;
+        boolean hasCapacity = isSuspected
+                ? !isRecent(entries[index], epochSecond)
+                : countRecentUnsuspectedEntries(hash, epochSecond) < MAX_FORWARDING_ENTRY_COUNT;
         entries[index] = getFingerprint(hash)
                 | (isSuspected ? SUSPECTED_BIT : 0)
                 | ((int) (epochSecond / SECONDS_PER_UNIT) & TIME_MASK);
@@ -105,6 +109,19 @@ final class RefusalTable {
             }
         }
         return oldestIndex;
+    }
+
+    private int countRecentUnsuspectedEntries(long hash, long epochSecond) {
+        int startIndex = getBucketIndex(hash);
+        int count = 0;
+        for (int index = startIndex; index < startIndex + BUCKET_SIZE; index++) {
+            count += (entries[index] & SUSPECTED_BIT) == 0 && isRecent(entries[index], epochSecond) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private static boolean isRecent(int entry, long epochSecond) {
+        return entry != 0 && getAgeSeconds(entry, epochSecond) < SenderRegistry.MIN_RETENTION_SECONDS;
     }
 
     private static int getBucketIndex(long hash) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.mail.net.IpRange;
+import io.stageflow.mail.proto.SenderGossip;
 import io.stageflow.mail.proto.SenderRule.Action;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,6 +14,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SenderRegistryTest {
     private Instant now = Instant.parse("2027-01-01T00:00:00Z");
@@ -112,6 +115,22 @@ class SenderRegistryTest {
         assertThat(classifySender(last, "192.0.3.1")).isEqualTo(SenderClass.UNKNOWN);
         now = now.plus(Duration.ofHours(3));
         assertThat(classifySender(last, "192.0.2.1")).isEqualTo(SenderClass.UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, PROBATIONARY", "false, UNKNOWN"})
+    void forwardsARefusalThroughAFullTableOnlyIfThatHoldsSuspectedSenders(boolean areSuspected, SenderClass expected) {
+        SenderGossip.Builder storm = SenderGossip.newBuilder().setFormatVersion(SenderRegistry.FORMAT_VERSION);
+        LongStream.rangeClosed(1, 3_000_000)
+                .forEach(areSuspected ? storm::addRefusedSuspectedKeys : storm::addRefusedKeys);
+        nodes.get(1).mergeGossip(storm.build().toByteArray());
+        var _ = nodes.get(1).createRefusalGossip();
+
+        first.countAttempt(SenderKeys.createKey(parseRange("192.0.2.1")), false);
+        runGossip();
+        now = now.plusSeconds(60);
+
+        assertThat(classifySender(last, "192.0.2.1")).isEqualTo(expected);
     }
 
     /** The nodes form a chain. */
