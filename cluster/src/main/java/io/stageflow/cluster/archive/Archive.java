@@ -208,7 +208,7 @@ public final class Archive implements RecordArchive {
             ownership.requireOwnership();
             return new BlockUpdate(
                             context, lister, block, endSequence, verifier.planRepair(repair == Repair.ACCEPT_LOSS))
-                    .runUpdate()
+                    .runUpdate(/* skipsIdleBlock= */ false)
                     .thenCompose(outcome -> verifyBlock(lister, block, endSequence, Repair.NONE)
                             .thenApply(left -> new Verification(
                                     left.packCount(),

@@ -174,6 +174,7 @@ final class BlockObjects {
                 .setGeneration(name.generation())
                 .setIndexName(name.toString())
                 .setRecordCount(index.getRecordCount())
+                .setPackCount(index.groupEntriesByPack().size())
                 .build();
     }
 

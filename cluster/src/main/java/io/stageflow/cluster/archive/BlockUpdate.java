@@ -17,6 +17,7 @@ import io.stageflow.cluster.log.repair.CopyLister;
 import io.stageflow.cluster.log.store.Releases;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -75,14 +76,42 @@ final class BlockUpdate {
         this.repair = repair;
     }
 
-    CompletableFuture<Outcome> runUpdate() {
+    /**
+     * With {@code skipsIdleBlock}, it does not read an index that has nothing to gain, and so finds no damage there.
+     */
+    CompletableFuture<Outcome> runUpdate(boolean skipsIdleBlock) {
         return context.catalog()
                 .openBlockRow(block)
                 .thenCompose(row -> lister.listCopies(
                                 block.streamId(), block.getStartSequence(), block.getEndSequence())
-                        .thenCompose(listing -> context.runBlocking(() -> new BlockObjects(
-                                        context.objects(), block, row.value(), listSequencesOnNodes(listing)::contains))
-                                .thenCompose(objects -> updateBlock(row, objects, listing))));
+                        .thenCompose(listing -> context.runBlocking(() -> skipsIdleBlock && isIdle(row, listing)
+                                        ? Optional.<BlockObjects>empty()
+                                        : Optional.of(new BlockObjects(
+                                                context.objects(),
+                                                block,
+                                                row.value(),
+                                                listSequencesOnNodes(listing)::contains)))
+                                .thenCompose(objects -> objects.isEmpty()
+                                        ? CompletableFuture.completedFuture(
+                                                createOutcome(listing, /* isComplete= */ true, List.of()))
+                                        : updateBlock(row, objects.get(), listing))));
+    }
+
+    /** Whether all records are evicted, none awaits erasure, and the store lists what the row names. Blocks. */
+    private boolean isIdle(Catalog.Row<BlockRow> row, CopyLister.Listing listing) throws IOException {
+        Optional<ObjectName.Index> indexName = Catalog.findIndexName(row.value());
+        if (indexName.isEmpty()
+                || !listing.records().isEmpty()
+                || row.stored().getReleasesCount() > 0
+                || SequenceSets.countSequences(listing.evicted()) != row.value().getRecordCount()) {
+            return false;
+        }
+        List<ObjectName> names = context.objects().listObjects(block);
+        return names.size() == row.value().getPackCount() + 1
+                && names.stream()
+                        .filter(ObjectName.Index.class::isInstance)
+                        .toList()
+                        .equals(List.of(indexName.get()));
     }
 
     private static SequenceSet listSequencesOnNodes(CopyLister.Listing listing) {

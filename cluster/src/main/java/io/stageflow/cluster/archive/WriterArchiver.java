@@ -265,7 +265,7 @@ final class WriterArchiver {
         ownership.requireOwnership();
         long startNanos = context.environment().getEventLoop().getNanoTime();
         return new BlockUpdate(context, lister, block, dueEndSequence, /* repair= */ null)
-                .runUpdate()
+                .runUpdate(/* skipsIdleBlock= */ !problemsByBlock.containsKey(block))
                 .thenCompose(outcome -> {
                     archivedCounter.accept(outcome.archivedCount());
                     problemsByBlock.remove(block);

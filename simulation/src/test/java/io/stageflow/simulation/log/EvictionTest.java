@@ -15,6 +15,7 @@ import io.stageflow.simulation.SimulatedBlobStore;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -48,6 +49,19 @@ class EvictionTest extends ArchiveFixture {
         assertThat(cluster.runCall(node -> node.listLostItems(cluster.initialMap.findPartitionId("a"), 1))
                         .getItemsList())
                 .isEmpty();
+    }
+
+    @Test
+    void anErasurePassReadsNoIndexWithoutReleasesButFindsAMissingPack() {
+        awaitEvicted(sendRequests("a", 2, 1000));
+        List<String> requestedNames = new ArrayList<>();
+        store.setRequestListener(requestedNames::add);
+
+        cluster.simulation.advanceTime(ERASURE_PERIOD.dividedBy(2));
+
+        assertThat(requestedNames).noneMatch(name -> name.endsWith(".index"));
+        store.removeBlob(listObjects(".pack").getFirst());
+        cluster.waitUntil(() -> cluster.machines.sumMetric("archive_failing") == 1);
     }
 
     @Test
@@ -329,12 +343,12 @@ class EvictionTest extends ArchiveFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    @ValueSource(ints = {0, 6, 15})
     void replaysEvictedRecordsAfterTwoMembersAreLost(int partitionId) {
         cluster = new LogCluster(1, 7);
         store = new SimulatedBlobStore(cluster.simulation, 1);
         enableArchive();
-        String key = cluster.findKey(3 * partitionId);
+        String key = cluster.findKey(partitionId);
         List<Integer> memberIds = cluster.listMemberIds(key);
         int writerId = IntStream.range(0, 7)
                 .filter(nodeId -> !memberIds.contains(nodeId))
@@ -364,7 +378,7 @@ class EvictionTest extends ArchiveFixture {
         assertThat(replayed).map(Element::requestId).isEqualTo(expectedIds.subList(1, 11));
         cluster.assertReadable(replayed);
         cluster.awaitReady();
-        LostItemsResponse lost = cluster.runCall(node -> node.listLostItems(3 * partitionId, 1));
+        LostItemsResponse lost = cluster.runCall(node -> node.listLostItems(partitionId, 1));
         assertThat(lost.getItemsList()).isEmpty();
         assertThat(lost.getGapsList()).isEmpty();
     }

@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 
@@ -35,9 +34,6 @@ import java.util.stream.IntStream;
  */
 public final class LogEvictor {
     private static final Duration ROUND_INTERVAL = Duration.ofSeconds(2);
-
-    /** A round is followed by a pause of this many times the duration of its search for the streams. */
-    private static final int PAUSE_FACTOR = 50;
 
     private final LogContext context;
     private boolean isStarted;
@@ -61,6 +57,7 @@ public final class LogEvictor {
     private void startRounds(ClusterMap map) {
         if (map.hasArchive() && !isStarted) {
             isStarted = true;
+            context.store().expectEvictions();
             context.environment()
                     .getMetrics()
                     .registerCounter(
@@ -71,19 +68,14 @@ public final class LogEvictor {
     }
 
     private void runRound() {
-        long startNanos = context.getNanoTime();
-        AtomicLong pauseNanos = new AtomicLong(ROUND_INTERVAL.toNanos());
+        Runnable scheduleRound = () -> context.schedule(ROUND_INTERVAL.toNanos(), this::runRound);
         Futures.handleResult(
                 context.environment(),
                 context.store()
                         .queryIndex(Priority.REPAIR, LogIndex::listFirstOfEachStreamAndPair)
-                        .thenCompose(starts -> {
-                            pauseNanos.addAndGet(Math.min(
-                                    5 * ROUND_INTERVAL.toNanos(), PAUSE_FACTOR * (context.getNanoTime() - startNanos)));
-                            return Futures.runSequentially(context.environment(), starts, this::evictFrom);
-                        }),
-                _ -> context.schedule(pauseNanos.get(), this::runRound),
-                _ -> context.schedule(pauseNanos.get(), this::runRound));
+                        .thenCompose(starts -> Futures.runSequentially(context.environment(), starts, this::evictFrom)),
+                _ -> scheduleRound.run(),
+                _ -> scheduleRound.run());
     }
 
     /** Evicts the batches of one stream and pair. */

@@ -34,6 +34,14 @@ public final class BlockDigests {
         return location.addToSequence(-(location.messageId().sequence() % BLOCK_SEQUENCE_COUNT));
     }
 
+    /** Returns the index key at which the block of {@code indexKey} starts. */
+    static byte[] getStartKey(byte[] indexKey) {
+        ByteBuffer key = ByteBuffer.wrap(indexKey.clone());
+        int sequenceOffset = key.limit() - Long.BYTES;
+        return key.putLong(sequenceOffset, key.getLong(sequenceOffset) & -BLOCK_SEQUENCE_COUNT)
+                .array();
+    }
+
     /** Returns the index key that follows all batches of {@code block}. */
     public static byte[] getEndKey(BlockDigest block) {
         ByteBuffer key = ByteBuffer.wrap(block.getStartKey().toByteArray());

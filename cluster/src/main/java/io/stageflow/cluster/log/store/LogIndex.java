@@ -15,6 +15,7 @@ import io.stageflow.cluster.log.proto.StreamState;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,9 @@ public final class LogIndex {
 
     /** By stream and pair, a sequence after which no batch ends. Owned by the write thread. */
     private final Map<RecordLocation, Long> lastSequences = new HashMap<>();
+
+    /** Eviction leaves millions of tombstones in a row, over which a seek in the store would step one by one. */
+    volatile boolean skipsEmptyBlocks;
 
     LogIndex(KeyValueStore store, long cacheSizeBytes) {
         this.recentBatches = new RecentBatches(cacheSizeBytes);
@@ -162,7 +166,21 @@ public final class LogIndex {
     }
 
     public List<IndexedBatch> listBatches(byte[] startKey, byte[] endKey, int maxCount) {
-        return listValues(IndexedBatch.parser(), startKey, endKey, maxCount);
+        byte[] firstKey = skipEmptyBlocks(startKey, endKey);
+        return firstKey == null ? List.of() : listValues(IndexedBatch.parser(), firstKey, endKey, maxCount);
+    }
+
+    /** Returns a key from {@code startKey} on that no batch of the range precedes, or null if the range has none. */
+    private byte @Nullable [] skipEmptyBlocks(byte[] startKey, byte[] endKey) {
+        if (!skipsEmptyBlocks) {
+            return startKey;
+        }
+        List<BlockDigest> blocks = listBlocks(BlockDigests.getStartKey(startKey), endKey, 1);
+        if (blocks.isEmpty()) {
+            return null;
+        }
+        byte[] blockKey = blocks.getFirst().getStartKey().toByteArray();
+        return Arrays.compareUnsigned(blockKey, startKey) > 0 ? blockKey : startKey;
     }
 
     /** Returns the first {@code maxCount} blocks that start in a range of index keys. */
@@ -294,8 +312,9 @@ public final class LogIndex {
         }
 
         void addRange(byte[] startKey, byte[] endKey) {
-            if (hasSpace()) {
-                store.scan(startKey, endKey, (_, value) -> {
+            byte[] firstKey = hasSpace() ? skipEmptyBlocks(startKey, endKey) : null;
+            if (firstKey != null) {
+                store.scan(firstKey, endKey, (_, value) -> {
                     batches.add(parseValue(IndexedBatch.parser(), value));
                     remainingBytes -= batches.getLast().getHeader().getSerializedSize();
                     return hasSpace();

@@ -30,6 +30,7 @@ import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,7 @@ public final class LogReplica {
     /** The size limit of a listing or a window. Batch headers grow with the keys that have released their records. */
     public static final int MAX_LISTING_SIZE_BYTES = 2 << 20;
 
+    private static final int WINDOW_PAGE_SIZE = 64;
     private static final int MAX_FILTERED_BYTES = 32 << 20;
     private static final int FILTER_STEP_SIZE_BYTES = 2 << 20;
 
@@ -293,8 +295,8 @@ public final class LogReplica {
                 request.getStartSequence());
         for (RecordLocation pair : index.listFirstOfEachPair()) {
             for (boolean isCopy : List.of(false, true)) {
-                List<IndexedBatch> next = index.listBatchesFrom(
-                        new RecordLocation(pair.copysetId(), pair.excludedSlot(), isCopy, start), 1);
+                ArrayDeque<IndexedBatch> next = new ArrayDeque<>(index.listBatchesFrom(
+                        new RecordLocation(pair.copysetId(), pair.excludedSlot(), isCopy, start), 1));
                 while (!next.isEmpty()
                         && RecordLocation.getFirst(next.getFirst().getHeader())
                                         .messageId()
@@ -309,8 +311,10 @@ public final class LogReplica {
                                         .setEndSequence(request.getStartSequence() + sequenceCount / 2)
                                         .build());
                     }
-                    next = index.listBatchesFrom(
-                            RecordLocation.getLast(next.getFirst().getHeader()).addToSequence(1), 1);
+                    RecordLocation last = RecordLocation.getLast(next.remove().getHeader());
+                    if (next.isEmpty()) {
+                        next.addAll(index.listBatchesFrom(last.addToSequence(1), WINDOW_PAGE_SIZE));
+                    }
                 }
                 response.setHasLaterRecords(response.getHasLaterRecords() || !next.isEmpty());
             }

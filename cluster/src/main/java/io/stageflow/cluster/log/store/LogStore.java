@@ -202,6 +202,11 @@ public final class LogStore {
         return Futures.recoverFromOperatingError(lastEntryDurable, () -> {});
     }
 
+    /** Prepares the index for the removal of long runs of batches. */
+    public void expectEvictions() {
+        index.skipsEmptyBlocks = true;
+    }
+
     /** Removes batches from the index, which leaves their bytes to compaction. */
     public CompletableFuture<Integer> removeBatches(List<BatchHeader> batches) {
         return writeExecutor.submit(Priority.ACCEPTED, () -> {
