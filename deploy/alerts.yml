@@ -78,10 +78,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Users without an id get temporary errors."}
       - alert: StageflowArchiveFailing
-        expr: stageflow_archive_failing > 0
-        for: 10m
-        labels: {severity: warning}
-        annotations: {summary: "The archive fails: {{ $labels.reason }}."}
+        expr: stageflow_archive_failing > 0 or increase(stageflow_archive_damaged_reads_total[1h]) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations: {summary: "The archive fails, so old mail may be unreadable: {{ $labels.reason }}."}
       - alert: StageflowArchiveBehind
         expr: stageflow_archive_delay_seconds > 3 * 86400 or stageflow_archive_erasure_overdue > 0
         for: 10m

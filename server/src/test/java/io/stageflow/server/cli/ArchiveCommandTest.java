@@ -1,7 +1,9 @@
 package io.stageflow.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
@@ -54,6 +56,51 @@ class ArchiveCommandTest {
                     result -> result.exitCode() == 1 && result.output().contains("Connection refused"));
             cluster.sendMessage(1, "user3", "recentword");
             cluster.runCommand("cluster status").assertResult(0, "ready");
+        }
+    }
+
+    @Test
+    void evictedMailGetsOnlyTemporaryErrorsWhileItsStoreIsAbsent() throws Exception {
+        Path store = Files.createDirectory(directory.resolve("store"));
+        try (ProductionCluster cluster = new ProductionCluster(
+                directory,
+                ProductionCluster.SYNTHETIC_USERS + "archive.url = file://" + store + "\narchive.after = 1s\n")) {
+            cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
+            cluster.sendMessage(0, "user1", "archivedword");
+            waitForVerification(cluster, "1 have no copy on a node");
+
+            Path movedStore = Files.move(store, directory.resolve("moved"));
+            Files.createDirectory(store);
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                cluster.runCommand("mailbox reindex --id " + nodeId).assertResult(0, "discarded its index");
+            }
+
+            assertThatThrownBy(() -> cluster.runImap("user1", "EXAMINE INBOX", "FETCH 1 BODY[TEXT]"))
+                    .hasMessageContaining("NO [UNAVAILABLE]");
+            // A member may have copied the index before its last holder discarded it.
+            try {
+                assertThat(cluster.runImap("user1", "EXAMINE INBOX", "SEARCH BODY archivedword"))
+                        .contains("* SEARCH 1");
+            } catch (AssertionError failure) {
+                assertThat(failure).hasMessageContaining("NO [UNAVAILABLE]");
+            }
+            cluster.runImap(
+                    "user1", "SELECT INBOX", "CREATE Kept", "COPY 1 Kept", "STORE 1 +FLAGS (\\Deleted)", "EXPUNGE");
+            cluster.runCommand("mailbox usage user1@example.test").assertResult(0, "Kept");
+            cluster.waitUntil(
+                    "archive status",
+                    result -> result.exitCode() == 1 && result.output().contains("correct archive.url"));
+            cluster.runCommand("archive verify --repair").assertResult(1, "correct archive.url");
+            cluster.runCommand("archive take-over").assertResult(1, "--allow-empty");
+
+            Files.delete(store);
+            Files.move(movedStore, store);
+
+            assertThat(cluster.runImap("user1", "EXAMINE Kept", "SEARCH BODY archivedword", "FETCH 1 BODY[TEXT]"))
+                    .contains("* SEARCH 1", "archivedword");
+            cluster.runCommand("mailbox export user1@example.test exported").assertResult(0, "1 messages exported");
+            cluster.runCommand("backup " + directory.resolve("backup")).assertResult(0, "0 errors");
+            cluster.runCommand("archive take-over").assertResult(0, "owns the store");
         }
     }
 
