@@ -25,6 +25,7 @@ final class GracefulStop {
     private final Duration stopDelay;
     private boolean isComplete;
     private volatile boolean isShuttingDown;
+    private volatile boolean hasFrontEnds;
 
     /** The node serves new clients for {@code stopDelay}, in which a load balancer must notice the stop. */
     GracefulStop(ClusterNode<?> node, Application<?> application, Duration stopDelay) {
@@ -33,12 +34,16 @@ final class GracefulStop {
         this.stopDelay = stopDelay;
     }
 
+    void markFrontEndsStarted() {
+        hasFrontEnds = true;
+    }
+
     /** Shutdown hooks also run if a stage calls {@link System#exit}. That end must count against the stage's item. */
     void handleShutdown() {
         isShuttingDown = true;
         if (ShutdownCause.isSignal()) {
             stopNode();
-        } else {
+        } else if (hasFrontEnds) {
             application.stopFrontEnds();
         }
     }
@@ -62,10 +67,12 @@ final class GracefulStop {
                 .thenComposeAsync(ClusterNode::beginHandover, node.getEventLoop())
                 .completeOnTimeout(null, ANNOUNCEMENT_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
                 .join();
-        while (System.nanoTime() - startNanos < stopDelay.toNanos()) {
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        if (hasFrontEnds) {
+            while (System.nanoTime() - startNanos < stopDelay.toNanos()) {
+                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            }
+            application.stopFrontEnds();
         }
-        application.stopFrontEnds();
         boolean isHandedOver = awaitHandover();
         isComplete = true;
         LOGGER.info(

@@ -65,9 +65,7 @@ public final class NodeProcess {
         Optional<ArchiveSettings> archive = ArchiveConfiguration.readSettings(settings);
         settings.rejectUnusedKeys();
         RestartRoutes restartRoutes = new RestartRoutes();
-        ClusterNode<?> node = startNode(settings, nodeSettings, archive, application, restartRoutes);
-        GracefulStop stop = new GracefulStop(node, application, nodeSettings.stopDelay());
-        Runtime.getRuntime().addShutdownHook(new Thread(stop::handleShutdown, "shutdown"));
+        GracefulStop stop = startNode(settings, nodeSettings, archive, application, restartRoutes);
         LoggerFactory.getLogger(NodeProcess.class).info("Started nodeId={}", nodeSettings.nodeId());
         restartRoutes.awaitRestartRequest();
         stop.restartNode(createCommand(configurationFile, machineNodeId));
@@ -83,7 +81,7 @@ public final class NodeProcess {
         return command;
     }
 
-    private static <I> ClusterNode<I> startNode(
+    private static <I> GracefulStop startNode(
             Settings settings,
             NodeSettings nodeSettings,
             Optional<ArchiveSettings> archive,
@@ -112,6 +110,8 @@ public final class NodeProcess {
         });
         WarmUp warmUp = new WarmUp(System::nanoTime, ProcessMetrics::getCpuSeconds, startedNode::isAccepting);
         environment.getLoadMonitor().setColdnessSource(warmUp::measureColdness);
+        GracefulStop stop = new GracefulStop(startedNode, application, nodeSettings.stopDelay());
+        Runtime.getRuntime().addShutdownHook(new Thread(stop::handleShutdown, "shutdown"));
         NodeOperations operations = environment.callOnEventLoop(() -> new NodeOperations(
                 environment.getNodeId(),
                 environment.getEventLoop(),
@@ -142,6 +142,7 @@ public final class NodeProcess {
             throw new UserError(
                     "the application was built against another release; build its jar again: " + failure, failure);
         }
+        stop.markFrontEndsStarted();
         new HistoryRoutes(environment, startedNode).addRoutes(services.adminServer(), operations);
         restartRoutes.addRoutes(services.adminServer(), operations, environment.getLoadMonitor());
         int adminPort = services.adminServer().start();
@@ -152,7 +153,7 @@ public final class NodeProcess {
             AgentCheckServer.start(
                     nodeSettings.agentCheckAddress(), () -> computeWeightPercent(startedNode, application, warmUp));
         }
-        return startedNode;
+        return stop;
     }
 
     private static int computeWeightPercent(ClusterNode<?> node, Application<?> application, WarmUp warmUp) {

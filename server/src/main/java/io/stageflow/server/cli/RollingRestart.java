@@ -73,9 +73,6 @@ final class RollingRestart {
         for (List<Integer> nodeIds : steps) {
             double loadFactor = (double) activeCount / (double) Math.max(1, activeCount - nodeIds.size());
             awaitCondition("the restarted nodes can take more load", () -> listColdNodes(nodeIds, loadFactor));
-            awaitCondition(
-                    "nodeIds=" + nodeIds + " can stop",
-                    () -> GroupStopCheck.listObstacles(client, nodeIds, /* keepsDisks= */ true));
             Map<Integer, ProcessInfo> oldProcesses = new TreeMap<>(processes);
             oldProcesses.keySet().retainAll(nodeIds);
             restartProcesses(oldProcesses);
@@ -138,12 +135,15 @@ final class RollingRestart {
 
     private void restartProcesses(Map<Integer, ProcessInfo> oldProcesses) throws InterruptedException {
         List<Integer> nodeIds = List.copyOf(oldProcesses.keySet());
-        printProgress("restarting nodeIds=" + nodeIds);
-        restartedNodeIds.addAll(nodeIds);
+        awaitCondition("nodeIds=" + nodeIds + " can stop", () -> requestRestartsIfSafe(oldProcesses));
         awaitCondition("nodeIds=" + nodeIds + " have restarted", () -> {
             List<String> obstacles = new ArrayList<>();
             for (Map.Entry<Integer, ProcessInfo> entry : oldProcesses.entrySet()) {
-                obstacles.addAll(evaluateCondition(() -> requestRestart(entry.getKey(), entry.getValue())));
+                if (fetchProcess(entry.getKey(), false)
+                        .startId()
+                        .equals(entry.getValue().startId())) {
+                    obstacles.add("nodeId=" + entry.getKey() + " is stopping");
+                }
             }
             return obstacles;
         });
@@ -155,12 +155,27 @@ final class RollingRestart {
                         .toList());
     }
 
-    /** Only the old process accepts the request, so its repetition also tells whether a new one runs. */
-    private List<String> requestRestart(int nodeId, ProcessInfo oldProcess) throws InterruptedException {
-        return client.sendRequest(
-                        "POST", "/nodes/restart", Map.of("id", nodeId, "start_id", oldProcess.startId()), Boolean.class)
-                ? List.of("nodeId=" + nodeId + " is stopping")
-                : List.of();
+    /** Each attempt checks again, so a request that is repeated later never relies on an old result. */
+    private List<String> requestRestartsIfSafe(Map<Integer, ProcessInfo> oldProcesses) throws InterruptedException {
+        Map<Integer, ProcessInfo> pendingProcesses = new TreeMap<>(oldProcesses);
+        pendingProcesses.keySet().removeAll(restartedNodeIds);
+        List<String> obstacles =
+                GroupStopCheck.listObstacles(client, List.copyOf(pendingProcesses.keySet()), /* keepsDisks= */ true);
+        if (obstacles.isEmpty()) {
+            for (Map.Entry<Integer, ProcessInfo> entry : pendingProcesses.entrySet()) {
+                client.sendRequest(
+                        "POST",
+                        "/nodes/restart",
+                        Map.of(
+                                "id",
+                                entry.getKey(),
+                                "start_id",
+                                entry.getValue().startId()),
+                        Boolean.class);
+                restartedNodeIds.add(entry.getKey());
+            }
+        }
+        return obstacles;
     }
 
     /** Lists the restarted nodes that could not yet serve {@code loadFactor} times the load of {@code warmNodeIds}. */

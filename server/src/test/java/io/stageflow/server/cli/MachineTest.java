@@ -1,10 +1,14 @@
 package io.stageflow.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.server.config.Launcher;
 import io.stageflow.server.config.MachineSettings;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -109,6 +113,16 @@ class MachineTest {
     }
 
     @Test
+    void failsHealthChecksButServesClientsBeforeItStops() throws Exception {
+        ProcessHandle process = findProcess(1);
+        process.destroy();
+        waitUntil(() -> readLine(19041).equals("0%"));
+        assertThat(fetchStatusCode("GET", "http://127.0.37.1:19031/ready")).isEqualTo(503);
+        assertThat(readLine(19011)).startsWith("220 ");
+        process.onExit().join();
+    }
+
+    @Test
     void refusesToDrainOneOfThreeZonesOrAnUnknownOne() {
         runCommand("node drain --zone zone-a").assertResult(1, "would leave only failureDomains=[zone-b, zone-c]");
         runCommand("node drain --zone zone-d").assertResult(1, "the cluster has [zone-a, zone-b, zone-c]");
@@ -123,16 +137,24 @@ class MachineTest {
 
     @Test
     void restartRoutesNeedTheToken() throws Exception {
+        assertThat(fetchStatusCode("GET", "http://127.0.37.1:19030/nodes/process?id=0"))
+                .isEqualTo(401);
+        assertThat(fetchStatusCode("POST", "http://127.0.37.1:19030/nodes/restart?id=0&start_id=any"))
+                .isEqualTo(401);
+    }
+
+    private static int fetchStatusCode(String method, String url) throws IOException, InterruptedException {
         try (HttpClient client = HttpClient.newHttpClient()) {
-            for (String route : List.of("GET /nodes/process?id=0", "POST /nodes/restart?id=0&start_id=any")) {
-                String[] fields = route.split(" ", -1);
-                HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.37.1:19030" + fields[1]))
-                        .method(fields[0], HttpRequest.BodyPublishers.noBody())
-                        .build();
-                assertThat(client.send(request, HttpResponse.BodyHandlers.discarding())
-                                .statusCode())
-                        .isEqualTo(401);
-            }
+            HttpRequest request = HttpRequest.newBuilder(URI.create(url))
+                    .method(method, HttpRequest.BodyPublishers.noBody())
+                    .build();
+            return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+        }
+    }
+
+    private static String readLine(int port) throws IOException {
+        try (Socket socket = new Socket("127.0.37.1", port)) {
+            return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
         }
     }
 
@@ -141,7 +163,7 @@ class MachineTest {
                 new StringBuilder(ProductionCluster.SYNTHETIC_USERS).append("""
                 cluster_id = test
                 hostname = mx.example.test
-                stop_delay_seconds = 0
+                agent_check.listen = 127.0.37.%1$d:19040
                 security.admin_token_file = admin.token
                 nodes.0 = 127.0.37.1:19000 zone-a
                 nodes.1 = 127.0.37.1:19001 zone-a
