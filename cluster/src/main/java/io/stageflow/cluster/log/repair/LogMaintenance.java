@@ -486,12 +486,14 @@ public final class LogMaintenance {
             return;
         }
         long startNanos = context.getNanoTime();
+        // The batches of an overload are large, and a whole step at the longest pause would take 1% of a small node.
+        int batchCount =
+                context.getHealth().isLocalCpuOverloaded() ? SCRUB_STEP_BATCH_COUNT / 8 : SCRUB_STEP_BATCH_COUNT;
         Futures.handleResult(
                 context.environment(),
                 context.store()
                         .reader
-                        .verifyBatches(
-                                startKey, RecordLocation.createPairKey(Integer.MAX_VALUE, 0), SCRUB_STEP_BATCH_COUNT),
+                        .verifyBatches(startKey, RecordLocation.createPairKey(Integer.MAX_VALUE, 0), batchCount),
                 page -> {
                     byte[] nextKey = page.nextKey().orElseGet(() -> RecordLocation.createPairKey(0, 0));
                     long pauseNanos = Math.clamp(
