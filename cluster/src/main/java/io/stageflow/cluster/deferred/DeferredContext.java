@@ -48,6 +48,12 @@ record DeferredContext(
         return membership.getMap().getGroupCopyset(partitionId).nodeIds();
     }
 
+    double getAvailableCores() {
+        return Math.min(
+                environment.getWorkers().getThreadCount(),
+                environment.getLoadMonitor().getAvailableCores());
+    }
+
     /** Returns the ranges that this node processes at a time: one reads its bodies while another one computes. */
     int getCreditCount() {
         return environment.getWorkers().getThreadCount() + 2;

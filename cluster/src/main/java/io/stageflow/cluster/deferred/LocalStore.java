@@ -264,6 +264,7 @@ final class LocalStore {
         }
         SequenceSet answered = SequenceSet.fromDeltas(request.getAnsweredSequencesList());
         return queries.submitQuery(
+                        request.getKey(),
                         generation,
                         () -> session.store.runQuery(
                                 partitionId,

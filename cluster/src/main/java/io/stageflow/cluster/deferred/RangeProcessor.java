@@ -131,10 +131,7 @@ final class RangeProcessor {
 
     /** Returns this node's rate if the stage had all of its CPU. */
     double getOutputsPerSecond() {
-        double cores = Math.min(
-                environment.getWorkers().getThreadCount(),
-                environment.getLoadMonitor().getAvailableCores());
-        return cores / getOutputCostSeconds();
+        return context.getAvailableCores() / getOutputCostSeconds();
     }
 
     /** The credits shrink as ranges queue, so that a backlog waits at its scheduler for the first free node. */

@@ -39,6 +39,7 @@ final class StageDriver implements DeferredClient {
     final ResultExporter exporter;
     final ResultImporter importer;
     private final ProcessorTable processors;
+    private final QueryExecutor queries;
     private final SummaryQueries summaryQueries;
     private final DeferredContext context;
     private final NodeEnvironment environment;
@@ -59,7 +60,7 @@ final class StageDriver implements DeferredClient {
         this.context = context;
         this.environment = context.environment();
         this.groups = groups;
-        QueryExecutor queries = new QueryExecutor(context);
+        this.queries = new QueryExecutor(context);
         this.store = new LocalStore(context, queries, memoryBytes / 5);
         this.summaryQueries = new SummaryQueries(context, groups, queries);
         this.processor = new RangeProcessor(context, bodyReader, memoryBytes * 3 / 5);
@@ -269,6 +270,7 @@ final class StageDriver implements DeferredClient {
                 .average()
                 .orElse(0);
         processors.onTick();
+        queries.onTick();
         schedulers.values().forEach(RangeScheduler::onTick);
         assignRanges();
     }

@@ -81,8 +81,7 @@ final class SummaryQueries {
             }
         }
         answeredCount += summariesBySequence.size();
-        return executor.submitQuery(
-                /* lossGeneration= */ 0,
+        return executor.submitBoundedQuery(
                 () -> stage.querySummaries(request.getQuery().toByteArray(), summariesBySequence));
     }
 }

@@ -72,6 +72,28 @@ class MemberQueryTest {
         assertThat(queryCount).hasValue(2);
     }
 
+    @Test
+    void queriesOfOneKeyBeyondItsShareOfTheCpuHaveLowPriority() {
+        fixture.emitOutputs(100, 1);
+        fixture.awaitTwoCopies(Duration.ofSeconds(30));
+        fixture.stores.forEach((nodeId, store) -> store.onQuery = () -> SimulatedProcess.consumeCpu(
+                fixture.cluster.getMachine(nodeId).getProcess(),
+                Duration.ofMillis(50).toNanos()));
+        runQueries(100, /* pause= */ Duration.ofMillis(400));
+        assertThat(fixture.cluster.sumMetric("deferred_excess_queries")).isZero();
+
+        // These 20 s allow 3 s of CPU time, and the burst 1.5 s.
+        runQueries(400, /* pause= */ Duration.ZERO);
+        assertThat(fixture.cluster.sumMetric("deferred_excess_queries")).isBetween(290.0, 330.0);
+    }
+
+    private void runQueries(int count, Duration pause) {
+        for (int index = 0; index < count; index++) {
+            assertThat(fixture.findQueryGaps(2)).isEmpty();
+            fixture.simulation.advanceTime(pause);
+        }
+    }
+
     private AtomicInteger countEvaluations() {
         AtomicInteger queryCount = new AtomicInteger();
         fixture.stores.values().forEach(store -> store.onQuery = queryCount::incrementAndGet);
