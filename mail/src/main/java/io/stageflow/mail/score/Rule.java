@@ -25,6 +25,7 @@ enum Rule {
     HTML_WITHOUT_PLAIN_TEXT;
 
     private static final int MANY_RECIPIENTS_COUNT = 6;
+    private static final int USUAL_ENDING_LENGTH = ":07 +0200".length();
     private static final Pattern VALID_ZONE =
             Pattern.compile(":\\d\\d\\s+([+-](0\\d|1[0-4])(00|30|45)|UTC?|GMT|[ECMP][SD]T)\\b");
 
@@ -48,12 +49,25 @@ enum Rule {
                 RECIPIENTS_UNDISCLOSED.reportIf(addressCount == 0 || value.contains("ndisclosed"), matches);
                 RECIPIENTS_MANY.reportIf(addressCount >= MANY_RECIPIENTS_COUNT, matches);
             }
-            case "date" ->
-                DATE_INVALID_ZONE.reportIf(!VALID_ZONE.matcher(value).find(Math.max(0, value.indexOf(':'))), matches);
+            case "date" -> DATE_INVALID_ZONE.reportIf(!hasValidZone(value), matches);
             case "message-id" ->
                 MESSAGE_ID_WITHOUT_DOMAIN.reportIf(value.lastIndexOf('.') < value.indexOf('@'), matches);
             default -> {}
         }
+    }
+
+    /** The usual ending, such as {@code ":07 +0200"}, needs no regular expression. */
+    private static boolean hasValidZone(String date) {
+        int start = date.lastIndexOf(':');
+        if (start >= 0 && date.length() == start + USUAL_ENDING_LENGTH) {
+            String ending = date.substring(start);
+            if ((ending.startsWith(" +0", 3) || ending.startsWith(" -0", 3))
+                    && ending.endsWith("00")
+                    && countInRange(ending, '0', '9') == 6) {
+                return true;
+            }
+        }
+        return VALID_ZONE.matcher(date).find(Math.max(0, date.indexOf(':')));
     }
 
     /** Checks {@code url} and returns its authority, or an empty string if it has none. */

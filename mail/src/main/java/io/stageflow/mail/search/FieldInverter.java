@@ -182,8 +182,12 @@ final class FieldInverter {
         sortPostings();
         long[] sortedTerms = sorter.sortTerms(termBytes, termOffsets, termCount);
         TermEntry entry = new TermEntry(PostingsWriter.MAX_ENTRY_BYTES);
-        for (int rank = 0; rank < termCount; rank++) {
-            writeTerm((int) sortedTerms[rank] & ID_MASK, entry, writer);
+        for (int start = 0; start < termCount; start += STEP_LENGTH) {
+            int end = Math.min(termCount, start + STEP_LENGTH);
+            prefetchTerms(sortedTerms, start, end);
+            for (int rank = start; rank < end; rank++) {
+                writeTerm((int) sortedTerms[rank] & ID_MASK, entry, writer);
+            }
         }
         writer.endField();
         // Clearing the table of a large batch would dominate the cost of a small one.
@@ -195,6 +199,16 @@ final class FieldInverter {
         termCount = 0;
         postingCount = 0;
         document = 0;
+    }
+
+    /** Terms are stored in the order of their ids, so each one that is written would wait for four cache misses. */
+    private void prefetchTerms(long[] sortedTerms, int start, int end) {
+        long sum = 0;
+        for (int rank = start; rank < end; rank++) {
+            int termId = (int) sortedTerms[rank] & ID_MASK;
+            sum += termBytes[termOffsets[termId]] + sortedDocuments[postingEnds[termId]];
+        }
+        prefetchSum = sum;
     }
 
     private void writeTerm(int termId, TermEntry entry, PostingsWriter writer) throws IOException {
@@ -219,7 +233,7 @@ final class FieldInverter {
     /** A counting sort, after which term n has {@code sortedDocuments[postingEnds[n], postingEnds[n + 1])}. */
     private void sortPostings() {
         postingEnds = ArrayUtil.growNoCopy(postingEnds, termCount + 2);
-        sortedDocuments = ArrayUtil.grow(sortedDocuments, postingCount);
+        sortedDocuments = ArrayUtil.grow(sortedDocuments, postingCount + 1);
         int[] ends = postingEnds;
         Arrays.fill(ends, 0, termCount + 2, 0);
         for (int index = 0; index < postingCount; index++) {
