@@ -12,8 +12,8 @@ import java.util.List;
 
 /** A STORE of many messages, with commands that name ranges of UIDs and read no message record. */
 record BulkStore(ImapConnection connection, SelectedFolder folder, boolean usesUids, boolean isSilent) {
-    /** A command of this size occupies a replica about as long as one that rewrites a batch of records. */
-    private static final int MAX_MESSAGE_COUNT = 16_384;
+    /** A command of this size occupies a replica for about 4 ms, like one that rewrites a batch of records. */
+    private static final int MAX_MESSAGE_COUNT = 8192;
 
     /** Each replica stores the reply, and it fits the memory that a connection has without a reservation. */
     private static final int MAX_LISTED_MESSAGE_COUNT = 2048;
