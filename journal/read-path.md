@@ -74,6 +74,35 @@ Most of the gain is QRESYNC, which b4d3e84c lacks: full lists of flags had been 
 A message with its ten commands costs 8.6 ms at the highest step, and no function has a twentieth of that. The former 16% for writing `FETCH` responses fell with the flag lists, with a text path that reads no clock,
 and with a view that remembers its last run of UIDs.
 
+### With 500 mailboxes
+
+Three clusters side by side on a quiet 32-core machine, with data on its disk, after the [bulk commands](bulk-commands.md). One mailbox has 100,000 messages, and the fill took 400 s.
+Steps were 20 s instead of 60, and the runs ended before the measurement of idle sessions. b4d3e84c's run failed at its command line, so there is no new ratio.
+
+    bench provider-day --nodes 3 --pin --heap-mib 1024 --warm-up 60s --duration 20s --check-one-in 10 --rate 160   # And 200 and 240
+
+| | First | Second | Third |
+|---|---|---|---|
+| Highest step that passed, messages/s on two cores | 226 | 238 | 202 |
+| **Per core, before the charge for idle sessions** | 113 | 119 | 101 |
+| The next step; its IMAP p99 in ms | 247; 416 | 259; 492 | 220; 256 |
+
+At one core per million sessions, the charge is 1.2-1.4%, so the third run would just miss 100. The p99 of commands ended every run. No change aimed at this figure, so the difference from above is not a gain.
+
+A profile at 160 messages/s with 60 mailboxes, on tmpfs, has no large item left:
+
+| Share of a survivor | |
+|---|---|
+| The stage's queries; of that, reading records | 11%; 5.5% |
+| Sessions' threads; of that, parsing and formatting envelopes | 19%; 5% |
+| Clients' sockets and TLS; of that, handshakes | 9%; 1.3% |
+| The stage's commands | 5% |
+| Peers' sockets and `epoll_wait` | 7% |
+| Searches | 4% |
+| The optimizing compiler | 10% |
+
+So TLS logins are not worth work, and a stored `ENVELOPE` would save at most 5%. In the bad day on 300 nodes, a quarter of the CPU of sessions and queries indexed recent mail for searches, a seventh served queries, and 8% was parking threads.
+
 ## The simulation did not find a stale read
 
 The planted bug accepts any answer of a witness. Under pauses and one-way and flapping partitions, **none of 20 seeds failed**: a resumed leader reads its successor's heartbeats before any query,

@@ -55,3 +55,23 @@ The resynchronization and the flags are gains of [mod-sequences](mod-sequences.m
 | `EXPUNGE` | The same 40 operations, each with an fsync | Several at a time |
 | Download | The records of 128 messages, their bodies and the output follow each other | Read the next window while one is written |
 | `APPEND` | Two fsyncs in turn, of the body and of the Raft entry, and four queries. Two fsyncs alone can equal twice Dovecot's time | One query before the upload, and the UID in the upload's result |
+
+[Bulk commands](bulk-commands.md) has the later figures for these rows.
+
+## A million messages
+
+100,000 took 50 ms, so a million would take ten times that, if its keys were cached. They were not: at 12 bytes per key they need 12 MB, and a node of 2 GiB has 6 MB for them.
+
+| Change | Effect |
+|---|---|
+| Dates and sizes are cached as packed differences | At most 4 bytes per key, so the folder fits |
+| A stable radix sort, one pass per 11 bits, and one criterion after the other | With the first and a buffer for the numbers: 97 ms for a million |
+| Loops instead of streams, ranges of rows, and a writer that does not wait for each slice | Medians of 78 and 109 ms in two runs, with a minimum of 56-59. The host was overloaded. 100,000 take 8-10 ms |
+
+The times include a page of 50 headers, and the response has 7 MB. The folder repeats 2,000 messages, whose dates span ten years. Of the remaining CPU, the sort has a third, formatting and looking up the UIDs a quarter, and copying the keys a sixth.
+**A node's first sort takes 12-16 s**, because it reads every record with its excerpt in batches of 256, in turn. A stored column of dates would remove that, and cost each delivery a read.
+
+## Real clients
+
+Dovecot's `imaptest` has 16 scripts with 141 commands for ESEARCH, SORT, THREAD=REFERENCES and LIST-EXTENDED. All passed at the first run. It has none for LIST-STATUS, and Debian has no package of it, so it is not in CI.
+`RoundcubeTest` logs in to Roundcube 1.6.5 over HTTP, and checks the rows of three lists and the commands in Roundcube's log. Nothing needed a fix.
