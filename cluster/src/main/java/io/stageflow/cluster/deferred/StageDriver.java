@@ -153,7 +153,7 @@ final class StageDriver implements DeferredClient {
         List<RangeOutput> encoded =
                 outputs.stream().map(RangeOutputs::encodeOutput).toList();
         return CompletableFuture.supplyAsync(
-                        () -> summaryQueries.sendQuery(key, query, encoded), environment.getEventLoop()::execute)
+                        () -> summaryQueries.sendQuery(key, query, encoded), environment.getEventLoop())
                 .thenCompose(Function.identity());
     }
 
@@ -226,8 +226,8 @@ final class StageDriver implements DeferredClient {
         updateHolderOrders();
         List<Integer> partitionIds = listLocalPartitions();
         histories.keySet().retainAll(partitionIds);
-        for (int partitionId : List.copyOf(schedulers.keySet())) {
-            RangeScheduler scheduler = schedulers.get(partitionId);
+        for (RangeScheduler scheduler : List.copyOf(schedulers.values())) {
+            int partitionId = scheduler.coverage.target.getPartitionId();
             boolean isCurrent = scheduler.coverage.isCurrent(holderOrders.get(partitionId));
             if (!isCurrent || !groups.isLocalLeader(partitionId)) {
                 schedulers.remove(partitionId);
