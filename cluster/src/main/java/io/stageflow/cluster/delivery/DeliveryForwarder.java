@@ -363,6 +363,8 @@ public final class DeliveryForwarder {
 
     /** The probe is empty, so a relay that is still down delays no delivery. */
     private void probeAvoidedRelays() {
+        // No probe restores the substitutes of a primary relay that has not failed, such as this node itself.
+        failedRelayIds.removeIf(nodeId -> !failedRelayIds.contains(grid.getPrimaryRelayId(nodeId)));
         failedRelayIds.stream()
                 .filter(relayId -> grid.getPrimaryRelayId(relayId) == relayId)
                 .toList()

@@ -55,6 +55,29 @@ class RelayTest {
                 .isGreaterThan(requestCount + 10);
     }
 
+    /** Such an operation bypasses the leader's round, and the leader does not get its summaries. */
+    @Test
+    void relayThatWasSlowSubmitsNoOperationsForOtherLeaders() {
+        fixture.keys = () -> "key" + fixture.simulation.getRandom().nextInt(10_000);
+        fixture.entryNodeCount = CLUSTER_SIZE;
+        double expectedCount = countOperations();
+        // A slow node relays through the others of its column, and these requests fail.
+        fixture.cluster.getNetwork().setNodeDelay(FAULTY_NODE_ID, Duration.ofMillis(50));
+        fixture.runLoad(RATE / 4.0, 4);
+        fixture.cluster.getNetwork().setNodeIsolated(FAULTY_NODE_ID, true);
+        fixture.runLoad(RATE / 4.0, 4);
+        fixture.cluster.getNetwork().clearFaults();
+        fixture.runLoad(RATE / 80.0, 40);
+
+        assertThat(countOperations()).isBetween(0.7 * expectedCount, 1.3 * expectedCount);
+    }
+
+    private double countOperations() {
+        double startCount = fixture.sumMetric("delivery_requests", nodeId -> nodeId == FAULTY_NODE_ID);
+        fixture.runLoad(RATE, 2);
+        return fixture.sumMetric("delivery_requests", nodeId -> nodeId == FAULTY_NODE_ID) - startCount;
+    }
+
     @Test
     void unavailablePartitionDoesNotDelayOthersThatShareItsRelay() {
         List<Integer> pausedNodeIds =
