@@ -31,6 +31,8 @@ public final class ChannelLoad {
     private int itemCount;
     private long sizeBytes;
 
+    boolean isFeedback;
+
     ChannelLoad(QueueMemory memory) {
         this.memory = memory;
     }
@@ -55,6 +57,11 @@ public final class ChannelLoad {
             resultsByIndex.clear();
             memory.usedBytes -= sizeBytes;
         });
+    }
+
+    /** Declares that the items wait for their bodies, which the partition's other keys must not have to do. */
+    public void markFeedback() {
+        isFeedback = true;
     }
 
     /** Whether the load still needs the result of the item at {@code index}. */

@@ -15,15 +15,18 @@ import io.stageflow.cluster.membership.Partitioning;
 import io.stageflow.cluster.partition.OutboxTable;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.core.graph.KeyValueReader;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +47,9 @@ final class ChannelSender {
     /** The consecutive failures after which a bypass starts. */
     private static final int BYPASS_FAILURE_COUNT = 2;
 
+    /** A load of feedback that takes longer waits for a body that no node can read. */
+    private static final long MAX_FEEDBACK_LOAD_NANOS = Duration.ofSeconds(2).toNanos();
+
     private record ReadyRecord(int sourcePartitionId, ForwardedRecord record) {}
 
     final int targetPartitionId;
@@ -63,6 +69,9 @@ final class ChannelSender {
     private long loadedSequence;
     private int loadItemCount = MAX_LOAD_ITEM_COUNT;
     private int failureCount;
+    /** Since when loads of feedback have run or failed without a result. */
+    private OptionalLong feedbackStartNanos = OptionalLong.empty();
+
     private boolean isLoading;
     private boolean isSending;
 
@@ -81,9 +90,13 @@ final class ChannelSender {
         this.targetPartitionId = targetPartitionId;
     }
 
-    /** Whether the last batch got no answer. A target that rejects batches is available, and signals backpressure. */
+    /**
+     * Whether the last batch got no answer, or feedback waits for a body. A target that rejects batches is available,
+     * and signals backpressure.
+     */
     boolean isTargetUnavailable() {
-        return failureCount > 0;
+        long nowNanos = sender.environment.getEventLoop().getNanoTime();
+        return failureCount > 0 || nowNanos - feedbackStartNanos.orElse(nowNanos) > MAX_FEEDBACK_LOAD_NANOS;
     }
 
     void loadItems() {
@@ -107,13 +120,19 @@ final class ChannelSender {
         String name = "outbox " + queue.position.getVertexName() + " " + queue.outbox.partitionId + " "
                 + targetPartitionId + (skippedKeys == null ? "" : " without " + skippedKeys.formatPartitionIds());
         ChannelLoad load = new ChannelLoad(queue.memory);
+        CompletableFuture<List<RoutedItems>> results = sender.router.routeItems(name, startSequence, items, load);
+        if (load.isFeedback && feedbackStartNanos.isEmpty()) {
+            feedbackStartNanos =
+                    OptionalLong.of(sender.environment.getEventLoop().getNanoTime());
+        }
         Futures.handleResult(
                 sender.environment,
-                sender.router.routeItems(name, startSequence, items, load).whenComplete((_, _) -> {
+                results.whenComplete((_, _) -> {
                     isLoading = false;
                     queue.addLoadedBytes(-sizeBytes);
                 }),
                 routed -> {
+                    feedbackStartNanos = OptionalLong.empty();
                     loadItemCount = routed.isEmpty() ? 1 : load.estimateCapacity(MAX_LOAD_ITEM_COUNT);
                     addRecords(startSequence, items, routed);
                 },

@@ -140,6 +140,9 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
         FeedbackInputs feedback = graph.findFeedbackStage(position.getVertexName())
                 .map(stage -> new FeedbackInputs(stage, keyedClients.apply(position.getVertexName())))
                 .orElse(null);
+        if (feedback != null) {
+            load.markFeedback();
+        }
         Function<UnaryOperator<StageCaller>, CompletableFuture<List<RoutedItems>>> task =
                 callerDecorator -> load.routeItems((int) (endSequence - startSequence), index -> {
                     UnaryOperator<StageCaller> decorator =

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.FeedbackStage;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.GraphBuilder;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.filter.FilterStage;
@@ -67,6 +70,7 @@ class FilterFaultTest {
     private final Set<Long> acknowledgedIds = new TreeSet<>();
     private GraphSimulation<Envelope> cluster;
     private int sessionCount;
+    private boolean isFirstBodyUnreadable;
     private long claimEpochSeconds;
 
     static LongStream listSeeds() {
@@ -131,6 +135,29 @@ class FilterFaultTest {
         assertThat(acknowledgedIds).hasSizeGreaterThan(300);
     }
 
+    /** The filter cannot read one body, as when both of its holders are down. */
+    @Test
+    void unreadableBodyDelaysOnlyFilteredMail() {
+        startCluster(5);
+        isFirstBodyUnreadable = true;
+        cluster.runCall(node -> sendMessages(node, 1));
+        for (int index = 0; index < 40; index++) {
+            cluster.scheduleClient(PHASE_DURATION, node -> sendMessages(node, 10));
+        }
+        cluster.getSimulation().advanceTime(PHASE_DURATION.plusSeconds(3));
+
+        assertThat(acknowledgedIds).hasSize(401);
+        assertThat(cluster.getMachines().listMachines())
+                .flatMap(machine -> machine.getProcess().getMetrics().listMetrics())
+                .filteredOn(metric -> metric.name().equals("source_undelivered_requests"))
+                .isNotEmpty()
+                .allMatch(metric -> metric.supplier().getAsDouble() == 0);
+        assertThat(readIds(FILTERED.getFirst(), "INBOX")).isEmpty();
+        isFirstBodyUnreadable = false;
+        cluster.waitUntilIdle();
+        checkMailboxes();
+    }
+
     private void startCluster(long seed) {
         cluster = new GraphSimulation<>(seed, 5, _ -> createGraph());
         for (String mailbox : MAILBOXES.subList(0, MAILBOXES.indexOf(UNFILTERED))) {
@@ -144,14 +171,40 @@ class FilterFaultTest {
         }
     }
 
-    private static Graph<Envelope> createGraph() {
+    private Graph<Envelope> createGraph() {
+        FilterStage filter = new FilterStage("localhost", '/', true);
+        FeedbackStage<Delivery> readingFilter = new FeedbackStage<>() {
+            @Override
+            public byte[] createQuery() {
+                return filter.createQuery();
+            }
+
+            @Override
+            public Delivery completeItem(Delivery item, Context context) {
+                return filter.completeItem(item, context);
+            }
+
+            @Override
+            public Delivery processItem(Delivery input, Body body) {
+                if (isFirstBodyUnreadable
+                        && input.getFiltering().getInput().getReversePath().equals("0")) {
+                    throw new UnavailableException("no copy answers");
+                }
+                return filter.processItem(input, body);
+            }
+
+            @Override
+            public Delivery createFallback(Delivery input) {
+                return filter.createFallback(input);
+            }
+        };
         GraphBuilder graph = new GraphBuilder();
         var received = graph.addSource("receive", MailGraph.ENVELOPE);
         received.addStatelessStage(
                         "score",
                         StatelessStage.of(FilterFaultTest::createDelivery, FilterFaultTest::createDelivery),
                         Codec.of(Delivery::toByteArray, Delivery::parseFrom))
-                .addKeyedStage("mailbox", new MailboxStage(), "filter", new FilterStage("localhost", '/', true))
+                .addKeyedStage("mailbox", new MailboxStage(), "filter", readingFilter)
                 .addDeferredStage("index", (_, _) -> new byte[0]);
         return graph.build(received);
     }
