@@ -34,7 +34,7 @@ public final class DecodedMessage {
     private final Body body;
     private final List<Long> attachmentOffsets;
     private final Map<String, List<String>> decodedValuesByName = new HashMap<>();
-    private final Map<String, List<String>> unicodeValuesByName = new HashMap<>();
+    private final Map<String, List<String>> addressesByName = new HashMap<>();
     private @Nullable FieldCollector fields;
     private @Nullable List<Part> texts;
     private @Nullable List<Part> contents;
@@ -60,10 +60,17 @@ public final class DecodedMessage {
 
     /** Like {@link #listValues}, but keeps encoded words, whose text could pass for the syntax of the field. */
     public List<String> listRawValues(String name) {
-        return unicodeValuesByName.computeIfAbsent(
+        return listOctets(name.toLowerCase(Locale.ROOT)).stream()
+                .map(value -> TextDecoder.decodeBytes(value.getBytes(ISO_8859_1), UTF_8))
+                .toList();
+    }
+
+    /** Returns the addresses in the fields {@code name}, as {@link AddressLists#parseAddresses} does. */
+    public List<String> listAddresses(String name) {
+        return addressesByName.computeIfAbsent(
                 name.toLowerCase(Locale.ROOT),
-                key -> listOctets(key).stream()
-                        .map(value -> TextDecoder.decodeBytes(value.getBytes(ISO_8859_1), UTF_8))
+                key -> listRawValues(key).stream()
+                        .flatMap(value -> AddressLists.parseAddresses(value).stream())
                         .toList());
     }
 

@@ -14,7 +14,7 @@ final class Execution {
     /** The internal variable of RFC 5232. */
     static final String FLAGS_VARIABLE = "";
 
-    /** A step takes about a nanosecond, as does the comparison of two characters. */
+    /** A step is the comparison of two characters, or as much other work. It takes 1 to 10 ns. */
     static final long MAX_STEP_COUNT = 50_000_000;
 
     static final int MAX_STORE_COUNT = 32;

@@ -1,6 +1,5 @@
 package io.stageflow.mail.sieve;
 
-import io.stageflow.mail.mime.AddressLists;
 import io.stageflow.mail.mime.DecodedMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.stream.Stream;
 /** Compiles the tests. */
 record TestCompiler(Extensions extensions) {
     private static final int STEPS_PER_VALUE = 32;
-    private static final int STEPS_PER_PARSED_CHARACTER = 16;
     private static final List<String> ENVELOPE_PARTS = List.of("from", "to");
 
     Predicate<Execution> compileTest(SyntaxNode test) {
@@ -70,8 +68,7 @@ record TestCompiler(Extensions extensions) {
     private static Predicate<Execution> compileHeader(ArgumentReader reader) {
         KeyMatcher matcher = readMatcher(reader);
         List<Template> names = reader.readStrings("the header names");
-        return matcher.compileTest(
-                reader, execution -> collectValues(execution, names, (message, name) -> message.listValues(name)));
+        return matcher.compileTest(reader, execution -> collectValues(execution, names, DecodedMessage::listValues));
     }
 
     private static List<String> collectValues(
@@ -112,9 +109,14 @@ record TestCompiler(Extensions extensions) {
         }
         return matcher.compileTest(
                 reader,
-                execution -> (isEnvelope ? streamEnvelope(execution, names) : streamAddresses(execution, names))
+                execution -> (isEnvelope
+                                ? streamEnvelope(execution, names)
+                                : collectValues(execution, names, DecodedMessage::listAddresses).stream())
                         .filter(address -> !address.isEmpty() || !matcher.countsValues())
-                        .flatMap(address -> extractPart(address, partName))
+                        .flatMap(address -> {
+                            execution.countSteps(address.length());
+                            return extractPart(address, partName);
+                        })
                         .toList());
     }
 
@@ -124,14 +126,6 @@ record TestCompiler(Extensions extensions) {
             case "to" -> execution.input.recipient();
             default -> throw new SieveException("the envelope has no part \"" + name + "\"");
         });
-    }
-
-    private static Stream<String> streamAddresses(Execution execution, List<Template> names) {
-        return collectValues(execution, names, DecodedMessage::listRawValues).stream()
-                .flatMap(value -> {
-                    execution.countSteps((long) STEPS_PER_PARSED_CHARACTER * value.length());
-                    return AddressLists.parseAddresses(value).stream();
-                });
     }
 
     /** The null reverse path is empty in every part (RFC 5228 5.4). An address without a plus sign has no detail. */

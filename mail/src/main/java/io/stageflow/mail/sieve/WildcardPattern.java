@@ -13,6 +13,7 @@ final class WildcardPattern {
     private static final char ANY_CHARACTER = '\uFFFF';
 
     private static final int STEPS_PER_KEY_CHARACTER = 8;
+    private static final int STEPS_PER_SEGMENT = 16;
 
     private final Collation collation;
     private final Execution execution;
@@ -71,18 +72,22 @@ final class WildcardPattern {
 
     /** Returns the first index in {@code [minStart, maxStart]} at which {@code value} has {@code segment}, or -1. */
     private int findSegment(String segment, String value, int minStart, int maxStart) {
-        for (int start = minStart; start <= Math.min(maxStart, value.length() - segment.length()); start++) {
+        int lastStart = Math.min(maxStart, value.length() - segment.length());
+        long stepCount = STEPS_PER_SEGMENT;
+        int start = minStart;
+        for (; start <= lastStart && stepCount <= Execution.MAX_STEP_COUNT; start++) {
             int length = 0;
             while (length < segment.length()
                     && (segment.charAt(length) == collation.foldCharacter(value.charAt(start + length))
                             || segment.charAt(length) == ANY_CHARACTER)) {
                 length++;
             }
-            execution.countSteps(length + 1L);
+            stepCount += length + 1;
             if (length == segment.length()) {
-                return start;
+                break;
             }
         }
-        return -1;
+        execution.countSteps(stepCount);
+        return start <= lastStart ? start : -1;
     }
 }

@@ -80,6 +80,8 @@ class ScriptTest {
             false header :matches "x-priority" "10 (l*low)"
             true header :regex "subject" "^\\\\[[a-z-]+] .* FROM"
             false header :regex :comparator "i;octet" "subject" "FROM"
+            true header :regex "from" "[[:lower:]]+ <b[A-Z]B@\\\\S+g>$"
+            false header :regex "subject" "\u1C80"
             true exists ["from", "X-Empty"]
             false exists ["from", "x-absent"]
             true address "from" "bob@example.org"
@@ -264,6 +266,7 @@ class ScriptTest {
             redirect ["a@example.org"];           | but found a list
             require "regex"; if header :regex "a" "(" {}                    | regular expression is invalid
             require "regex"; if header :regex "a" "((a{99}){99}){99}" {}    | too many repetitions
+            require "regex"; if header :regex "a" "(?i)a" {}                | has the flag i
             require "variables"; set "1" "a";                               | not a variable name
             require "date"; if currentdate "century" "21" {}                | not a date part
             """)
