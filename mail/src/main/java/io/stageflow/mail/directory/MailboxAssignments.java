@@ -28,7 +28,7 @@ public record MailboxAssignments(StoredDirectory directory, AccountRegistry regi
                 .distinct()
                 .map(mailbox ->
                         new Mailbox(mailbox, registry.countMessages(mailbox), current.equals(Optional.of(mailbox))))
-                .filter(mailbox -> mailbox.isCurrent() || mailbox.messageCount() > 0)
+                .filter(mailbox -> mailbox.isCurrent() || registry.hasUserData(mailbox.mailbox()))
                 .toList();
     }
 
@@ -40,7 +40,7 @@ public record MailboxAssignments(StoredDirectory directory, AccountRegistry regi
                     "the id of address=%s decides its mailbox; for mailbox=%s, write id=%s in its line"
                             .formatted(address, key, AccountIds.formatId(key)));
         }
-        if (registry.countMessages(key) == 0
+        if (!registry.hasUserData(key)
                 && user.getAddresses().stream()
                         .noneMatch(own -> registry.listMailboxes(own).contains(key))) {
             throw new IllegalArgumentException("mailbox=%s does not exist or has no messages".formatted(mailbox));

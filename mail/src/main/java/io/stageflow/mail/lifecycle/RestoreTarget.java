@@ -66,10 +66,11 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
         KeyPages.streamPages(inventory::readPage)
                 .flatMap(page -> page.getMailboxesList().stream())
                 .forEach(mailbox -> {
-                    if (mailbox.getFoldersList().stream()
-                            .anyMatch(folder -> folder.getSummary().getMessageCount() > 0)) {
+                    if (mailbox.getScripts().getScriptsCount() > 0
+                            || mailbox.getFoldersList().stream()
+                                    .anyMatch(folder -> folder.getSummary().getMessageCount() > 0)) {
                         throw new IllegalArgumentException(
-                                "A whole backup needs a cluster without mail, but mailbox=%s has some. Restore single mailboxes with --mailbox, or erase that mail with `mailbox delete`."
+                                "A whole backup needs a cluster without mail or scripts, but mailbox=%s has some. Restore single mailboxes with --mailbox, or erase that mail with `mailbox delete`."
                                         .formatted(mailbox.getMailbox()));
                     }
                 });
@@ -201,7 +202,7 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
         String address = AccountRegistry.getFirstAddress(mailbox);
         return directory.findAccountId(address).join().isEmpty()
                 || !new RegistryTransfer(inventory.registry()).isUnownedMailbox(mailbox)
-                || inventory.registry().countMessages(mailbox) == 0
+                || !inventory.registry().hasUserData(mailbox)
                 || directory.findMailbox(address).join().equals(Optional.of(mailbox));
     }
 

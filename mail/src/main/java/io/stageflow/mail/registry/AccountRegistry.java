@@ -7,7 +7,9 @@ import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.mailbox.client.UidValidityFloor;
 import io.stageflow.mail.proto.AddressHistory;
 import io.stageflow.mail.proto.Assignment;
+import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.RegistryRoot;
+import io.stageflow.mail.proto.StateQuery;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -89,7 +91,7 @@ public final class AccountRegistry {
         List<Assignment> history = decodeHistory(getRegister(address).readValue());
         return LdapAccounts.endsWithEntry(history)
                 ? Stream.concat(
-                                Stream.of(address).filter(mailbox -> countMessages(mailbox) > 0),
+                                Stream.of(address).filter(this::hasUserData),
                                 history.stream().map(Assignment::getMailbox))
                         .distinct()
                         .toList()
@@ -118,6 +120,14 @@ public final class AccountRegistry {
 
     public boolean hasGeneratedIds() {
         return !updateNote(GENERATED_IDS_NOTE, value -> value).isEmpty();
+    }
+
+    /** Whether {@code mailbox} has messages or scripts. A script could forward the mail of a new owner (I15). */
+    public boolean hasUserData(String mailbox) {
+        MailboxReply reply = new MailboxClient(client, mailbox)
+                .runQuery(StateQuery.newBuilder().setUsage(true).setIncludesScripts(true));
+        return reply.getState().getMessageCount() > 0
+                || reply.getFilter().getScripts().getScriptsCount() > 0;
     }
 
     public long countMessages(String mailbox) {

@@ -188,7 +188,7 @@ public record FileAccounts(AccountRegistry registry, BooleanSupplier isWritable)
         String address = user.getAddress();
         registry.updateHistory(address, history -> {
             if (history.isEmpty()) {
-                boolean hasMail = registry.countMessages(address) > 0;
+                boolean hasMail = registry.hasUserData(address);
                 if (hasMail) {
                     registry.recordedNames.addNames(List.of(address));
                 }

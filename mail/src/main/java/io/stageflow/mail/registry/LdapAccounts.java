@@ -171,7 +171,7 @@ public final class LdapAccounts {
                 .filter(history ->
                         endsWithEntry(history) && findMailbox(history, user).isEmpty())
                 .map(List::getLast)
-                .filter(last -> registry.countMessages(last.getMailbox()) > 0 && !entryExists.test(last.getEntryId()))
+                .filter(last -> registry.hasUserData(last.getMailbox()) && !entryExists.test(last.getEntryId()))
                 .map(Assignment::getMailbox)
                 .findFirst();
     }
@@ -217,14 +217,14 @@ public final class LdapAccounts {
         // Such mail outlasts an assignment that a double loss has removed.
         boolean hasOwnMail = mayOwnStoredMail
                 && registry.getRegister(address).readLossGeneration() > 0
-                && registry.countMessages(ownMailbox) > 0;
+                && registry.hasUserData(ownMailbox);
         List<Assignment> newHistory = registry.updateHistory(address, history -> {
             if (findMailbox(history, user).isEmpty()) {
                 history.add(createAssignment(
                         user,
                         findUnownedMailbox(address, history)
                                 .filter(mailbox ->
-                                        mayOwnStoredMail || (history.isEmpty() && registry.countMessages(mailbox) == 0))
+                                        mayOwnStoredMail || (history.isEmpty() && !registry.hasUserData(mailbox)))
                                 .filter(_ -> !hasOwnMail)
                                 .orElse(ownMailbox)));
             }
@@ -251,7 +251,7 @@ public final class LdapAccounts {
                     List<Assignment> history = registry.updateHistory(address, _ -> {});
                     return findMailbox(history, user).isPresent()
                             || findUnownedMailbox(address, history)
-                                    .filter(mailbox -> registry.countMessages(mailbox) > 0)
+                                    .filter(mailbox -> registry.hasUserData(mailbox))
                                     .isPresent();
                 })
                 .findFirst();

@@ -84,12 +84,12 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     public byte[] runQuery(KeyedView state, byte[] encodedQuery) {
         StateQuery query = Codec.decodeTrusted(StateQuery::parseFrom, encodedQuery);
         return buildReply(reply -> {
+            if (query.getIncludesScripts()) {
+                reply.getFilterBuilder().setScripts(ScriptStore.readScripts(state));
+            }
             switch (query.getSubjectCase()) {
                 case CATALOG -> {
                     reply.setCatalog(CatalogStore.readExcerpt(state, NameRange.ALL));
-                    if (query.getIncludesScripts()) {
-                        reply.getFilterBuilder().setScripts(ScriptStore.readScripts(state));
-                    }
                     if (query.getIncludesDeletedImports()) {
                         reply.addAllDeletedImports(ImportRecords.listDeletedImports(state));
                     }
