@@ -15,7 +15,7 @@ class Transaction:
     """One SMTP transaction or APPEND. `start` follows the last byte of the body; `end` is the time of the outcome.
 
     The outcome is `aborted` if the connection failed before the body, and `unanswered` if it failed later.
-    `mailboxes` holds the recipients that RCPT accepted.
+    `mailboxes` holds the recipients that RCPT accepted, and `junk_mailboxes` those whose script selects Junk.
     """
 
     key: str
@@ -33,6 +33,7 @@ class Transaction:
     is_append: bool = False
     queue_id: str = ""
     is_spam: bool = False
+    junk_mailboxes: list[str] = field(default_factory=list)
 
 
 @dataclass

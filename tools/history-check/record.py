@@ -13,6 +13,7 @@ from caching_client import CachedMailbox
 from clients import ImapClient, Recorder, SmtpClient
 from history import FOLDERS, MAX_UID, Failure, Transaction, format_event
 from messages import GTUBE, TOPICS, compute_digest, create_message, create_search_keys
+from script_editor import FILTERED_TOPIC, ScriptEditor
 from sessions import AUDIT_TIMEOUT_SECONDS, POLL_TIMEOUT_SECONDS, REQUEST_TIMEOUT_SECONDS, SessionFactory
 from single_writer import SingleWriter
 
@@ -35,6 +36,7 @@ class Workload(SessionFactory):
         self.process_index = process_index
         self.random = Random(options.first_mailbox * 1000 + process_index)
         self.mailboxes = [self.format_mailbox(index) for index in range(options.mailboxes)]
+        self.editor = ScriptEditor(options, record_event)
         self.cumulative_weights = list(itertools.accumulate((rank + 1) ** -0.5 for rank in range(options.mailboxes)))
         self.connection_numbers = itertools.count()
         self.copied_keys: set[tuple[str, str]] = set()
@@ -56,6 +58,8 @@ class Workload(SessionFactory):
         transaction, message = self.create_transaction(node, connection_id, index)
         recipient_count = self.random.choice([1, 1, 1, 1, 1, 1, 2, 4])
         recipients = self.random.choices(self.mailboxes, cum_weights=self.cumulative_weights, k=recipient_count)
+        if transaction.topic == FILTERED_TOPIC:
+            transaction.junk_mailboxes = sorted(set(recipients).intersection(self.editor.filtered_mailboxes))
         async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
             await client.send_message(transaction, recipients, message)
         return transaction
@@ -168,6 +172,8 @@ class Workload(SessionFactory):
             nodes = self.random.sample(list(self.nodes), len(self.nodes))
             clients += [self.run_poller(mailbox, folder, nodes[offset::2]) for offset in range(2)]
             clients.append(self.run_user(mailbox, folder))
+        if self.process_index == 0:
+            clients += self.editor.list_clients(self.send_deadline)
         writer_indexes = range(self.process_index, self.options.single_writers, self.options.processes)
         writers = [SingleWriter(self.options, index, self.record_event) for index in writer_indexes]
         for index in range(self.process_index, self.options.cached_mailboxes, self.options.processes):
@@ -196,9 +202,11 @@ def main() -> None:
     parser.add_argument("--skip-unreadable", action="store_true", help="read back past bodies that have no copy")
     parser.add_argument("--single-writers", type=int, default=0, help="clients that need the Maildir of maildir.py")
     parser.add_argument("--cached-mailboxes", type=int, default=0, help="mailboxes whose clients use QRESYNC")
+    parser.add_argument("--scripts", action="store_true", help="filter two thirds of the mailboxes with Sieve")
     parser.add_argument("--credentials", type=Path, help="the directory with admin.token and ca.pem, for HTTPS")
     options = parser.parse_args()
     options.output.mkdir(parents=True)
+    asyncio.run(ScriptEditor(options, print).activate_scripts())
     with ProcessPoolExecutor(options.processes) as executor:
         list(executor.map(run_process, itertools.repeat(options), range(options.processes)))
 

@@ -236,7 +236,8 @@ class History:
                     continue
                 if transaction.outcome in ("refused", "aborted") or mailbox not in transaction.mailboxes:
                     yield "delivered_refusal", f"{location}: {transaction}"
-                if transaction.is_spam and not transaction.is_append and name != "Junk":
+                needs_junk = transaction.is_spam or mailbox in transaction.junk_mailboxes
+                if needs_junk and not transaction.is_append and name != "Junk":
                     yield "wrong_folder", f"{location}: {transaction}"
                 if transaction.index < last_indexes.get(transaction.connection, 0):
                     yield "reordered", f"{location}: {transaction}"

@@ -161,6 +161,10 @@ class CheckerTest(unittest.TestCase):
         self.transactions[0].is_spam = True
         self.assert_rules("wrong_folder")
 
+    def test_detects_skipped_script(self) -> None:
+        self.transactions[0].junk_mailboxes = self.transactions[0].mailboxes
+        self.assert_rules("wrong_folder")
+
     def test_detects_missing_reply_on_node_without_fault(self) -> None:
         self.transactions[2].outcome = "unanswered"
         self.assert_rules("missing_reply", failed_node=1)
