@@ -149,7 +149,9 @@ public final class FilterStage implements FeedbackStage<Delivery> {
 
     private boolean hasFolder(FilterInput input, String scriptName) {
         String name = encodeFolderName(scriptName);
-        boolean exists = Folders.isPermanent(name) || input.getFolderNamesList().contains(name);
+        boolean exists = Folders.isPermanent(name)
+                || input.getFolderNamesList().contains(name)
+                || input.getFolderNamesList().contains(findAlternativeName(scriptName));
         if (!exists && input.getLacksFolderNames()) {
             throw new SieveException("the mailbox has too many folders for mailboxexists");
         }
@@ -159,7 +161,8 @@ public final class FilterStage implements FeedbackStage<Delivery> {
     private FilterResult.Store encodeStore(Actions.Store store) {
         FilterResult.Store.Builder encoded = FilterResult.Store.newBuilder().setCreatesFolder(store.createsFolder());
         if (store.folderName() != null) {
-            encoded.setFolderName(encodeFolderName(store.folderName()));
+            encoded.setFolderName(encodeFolderName(store.folderName()))
+                    .setAlternativeName(findAlternativeName(store.folderName()));
             if (!Folders.isValidName(encoded.getFolderName())) {
                 throw new SieveException("the folder name is invalid");
             }
@@ -178,7 +181,18 @@ public final class FilterStage implements FeedbackStage<Delivery> {
         return encoded.build();
     }
 
+    /**
+     * Sieve has names in UTF-8, but Roundcube writes modified UTF-7 unless {@code managesieve_mbox_encoding} is set.
+     */
+    private String findAlternativeName(String name) {
+        return name.contains("&") && Folders.isValidName(name) ? convertDelimiters(name) : "";
+    }
+
     private String encodeFolderName(String name) {
-        return Folders.normalizeInbox(Folders.swapDelimiters(Folders.encodeName(name), hierarchyDelimiter));
+        return convertDelimiters(Folders.encodeName(name));
+    }
+
+    private String convertDelimiters(String name) {
+        return Folders.normalizeInbox(Folders.swapDelimiters(name, hierarchyDelimiter));
     }
 }

@@ -82,9 +82,7 @@ record VacationReply(Actions.Vacation vacation, FilterInput input, DecodedMessag
     /** Returns the user's address to which the sender has written. */
     private Optional<String> findAddressInHeader() {
         Set<String> addressees = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-        RECIPIENT_FIELDS.stream()
-                .flatMap(name -> message.listRawValues(name).stream())
-                .forEach(value -> addressees.addAll(AddressLists.parseAddresses(value)));
+        RECIPIENT_FIELDS.forEach(name -> addressees.addAll(message.listAddresses(name)));
         return streamOwnAddresses().filter(addressees::contains).findFirst();
     }
 

@@ -28,6 +28,7 @@ final class ManageSieveSession implements Runnable {
     private final ImapConnection connection;
     private final boolean canSend;
     private @Nullable ActiveLogin login;
+    private boolean hasLoggedIn;
     private boolean isLoggedOut;
 
     ManageSieveSession(ImapContext context, ImapConnection connection) {
@@ -116,7 +117,10 @@ final class ManageSieveSession implements Runnable {
                     throw ImapException.createNo("The session is already authenticated");
                 }
                 login = new LoginCommand(context, connection).authenticateUser(name, reader);
-                connection.resources.admission.sessions.recordStart();
+                if (!hasLoggedIn) {
+                    hasLoggedIn = true;
+                    connection.resources.admission.sessions.recordStart();
+                }
             }
             case "UNAUTHENTICATE" -> {
                 requireMailbox();

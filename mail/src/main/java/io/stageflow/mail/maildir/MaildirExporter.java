@@ -133,7 +133,8 @@ public final class MaildirExporter {
             deleteOtherFolders(tree, states.keySet());
         }
         tree.writeSubscriptions(Folders.listSubscriptions(client.readCatalog()));
-        List<String> errors = new ArrayList<>(new ScriptFiles(root, new FilterClient(client)).exportScripts());
+        List<String> errors =
+                new ArrayList<>(new ScriptFiles(root, new FilterClient(client)).exportScripts(deletesObsoleteFiles));
         FileSystemSync.syncFileSystem(root);
         Files.deleteIfExists(tree.getUnfinishedMarker());
         IOUtils.fsync(root, true);

@@ -19,6 +19,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -36,18 +37,17 @@ record ScriptFiles(Path root, FilterClient client) {
     private static final String SUFFIX = ".sieve";
 
     /** Returns a description of each script that has no file. */
-    List<String> exportScripts() throws IOException {
+    List<String> exportScripts(boolean deletesObsoleteFiles) throws IOException {
         ScriptSet scripts = client.readScripts();
         Files.deleteIfExists(getActiveLink());
-        for (Path file : listFiles()) {
-            Files.delete(file);
-        }
+        Set<Path> obsoleteFiles = new HashSet<>(deletesObsoleteFiles ? listFiles() : List.of());
         List<String> errors = new ArrayList<>();
         for (SieveScript script : scripts.getScriptsList()) {
             // A URI has the name's bytes in UTF-8, where a string would use the locale of the process.
             Path file =
                     Path.of(URI.create(Files.createDirectories(getDirectory()).toUri()
                             + HexFormat.of().withPrefix("%").formatHex((script.getName() + SUFFIX).getBytes(UTF_8))));
+            obsoleteFiles.remove(getDirectory().resolve(file.getFileName()));
             try {
                 Files.write(file, script.getContent().toByteArray());
                 if (script.getIsActive()) {
@@ -56,6 +56,9 @@ record ScriptFiles(Path root, FilterClient client) {
             } catch (FileSystemException failure) {
                 errors.add("script=%s has no file: %s".formatted(script.getName(), failure.getReason()));
             }
+        }
+        for (Path file : obsoleteFiles) {
+            Files.delete(file);
         }
         return errors;
     }

@@ -31,6 +31,8 @@ class FilteredDeliveryTest {
             B&APw-ro/&-   |          | fileinto :create "Büro/&";
             INBOX         |          | fileinto :create "A"; fileinto :create "a//b";
             INBOX         |          | fileinto :create "A"; redirect "${absent}";
+            &APw-         |          | fileinto :create "ü"; fileinto "&APw-";
+            R&-D-         |          | fileinto :create "R&D-";
             INBOX         |          | syntax error
             Junk          | spam     | keep;
             Junk          | spam     | fileinto "Absent";

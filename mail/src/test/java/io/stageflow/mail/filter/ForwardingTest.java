@@ -139,7 +139,7 @@ class ForwardingTest {
                 """);
         fixture.deliverMessage("Target: carl\nTo: " + USER);
         fixture.deliverMessage("Target: refused");
-        fixture.deliverMessage("Target: deferred");
+        fixture.deliverMessage("Target: deferred\n\na\r.\rb");
         fixture.deliverMessage(fixture.createEnvelope(), "Target: alias", ALIAS_KEY);
         assertThat(sender.runPass()).isFalse();
         assertThat(fixture.countReleases()).isZero();
@@ -173,7 +173,7 @@ class ForwardingTest {
             fixture.now = fixture.now.minus(Duration.ofDays(1000));
             fixture.runtime.setReadFailure(2, null);
             sender.runPass();
-            assertThat(readHeldMessages(second, 2)).anyMatch(message -> message.contains("Target: deferred"));
+            assertThat(readHeldMessages(second, 2)).anyMatch(message -> message.contains("\n\na\n.\nb\n\n.text"));
             assertThat(sender.runPass()).isFalse();
         }
         assertThat(fixture.countReleases()).isEqualTo(3);

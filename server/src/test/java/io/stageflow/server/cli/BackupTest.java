@@ -76,6 +76,7 @@ class BackupTest {
                 "COPY 3 Work/Entw&APw-rfe",
                 "STORE 2 +FLAGS (\\Deleted)",
                 "EXPUNGE");
+        cluster.runManageSieve("ida", "PUTSCRIPT \"a\" \"keep;\"", "SETACTIVE \"a\"");
         String[] reads = {
             "LIST \"\" *",
             "LSUB \"\" *",
@@ -117,6 +118,7 @@ class BackupTest {
                     .assertResult(0, "; 0 messages transferred");
 
             assertThat(restored.runImap("ann", reads)).isEqualTo(expected);
+            assertThat(restored.runManageSieve("ida", "LISTSCRIPTS")).containsExactly("\"a\" ACTIVE");
             assertAll(
                     () -> assertThat(restored.runImap("fay", "EXAMINE INBOX")).contains("* 0 EXISTS"),
                     () -> assertThat(readStatus(restored, "ann", "UIDVALIDITY"))

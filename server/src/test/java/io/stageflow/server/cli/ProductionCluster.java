@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +96,7 @@ final class ProductionCluster implements AutoCloseable {
                 http.listen = 0.0.0.0:%d
                 """.formatted(nodeId, getPort(nodeId, "http")));
         configuration.append(sharedSettings);
-        for (String listener : List.of("smtp", "imap", "transport", "agent_check")) {
+        for (String listener : List.of("smtp", "imap", "managesieve", "transport", "agent_check")) {
             configuration.append("%s.listen = 127.0.0.1:%d\n".formatted(listener, getPort(nodeId, listener)));
         }
         for (int memberId : nodeId < FOUNDER_COUNT ? List.of(0, 1, 2) : List.of(nodeId)) {
@@ -191,6 +192,23 @@ final class ProductionCluster implements AutoCloseable {
                     socket.getOutputStream(),
                     Stream.concat(Stream.of("LOGIN " + user + "@example.test secret"), Stream.of(commands))
                             .toList());
+        }
+    }
+
+    /** Returns the lines that follow the login, other than OK. */
+    List<String> runManageSieve(String user, String... commands) throws IOException {
+        String credentials =
+                Base64.getEncoder().encodeToString(("\0" + user + "@example.test\0secret").getBytes(UTF_8));
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), getPort(1, "managesieve"))) {
+            socket.getOutputStream()
+                    .write("AUTHENTICATE \"PLAIN\" \"%s\"\r\n%s\r\nLOGOUT\r\n"
+                            .formatted(credentials, String.join("\r\n", commands))
+                            .getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8)
+                    .lines()
+                    .dropWhile(line -> line.startsWith("\""))
+                    .filter(line -> !line.startsWith("OK "))
+                    .toList();
         }
     }
 

@@ -88,7 +88,11 @@ record FilteredDelivery(KeyedState state, Delivery delivery, BodyReference body)
         if (name.isEmpty()) {
             return Optional.empty();
         }
-        if (store.getCreatesFolder() && findFolder(name).isEmpty()) {
+        Optional<FolderEntry> existing = findFolder(name)
+                .or(() -> store.getAlternativeName().isEmpty()
+                        ? Optional.empty()
+                        : findFolder(store.getAlternativeName()));
+        if (existing.isEmpty() && store.getCreatesFolder()) {
             CatalogStore.migrateHeader(state);
             CatalogWriter catalog = new CatalogWriter(state, epochSeconds);
             try {
@@ -98,8 +102,9 @@ record FilteredDelivery(KeyedState state, Delivery delivery, BodyReference body)
             } catch (MailboxException _) {
                 // The mailbox has no room for the folder, or for the subscription.
             }
+            return findFolder(name);
         }
-        return findFolder(name);
+        return existing;
     }
 
     private Optional<FolderEntry> findFolder(String name) {

@@ -39,7 +39,8 @@ record OutboundQueue(KeyedState state, long epochSeconds) {
         for (OutboundMessage message : listDueMessages(state, epochSeconds, MAX_CLAIMED_COUNT)) {
             sizeBytes +=
                     message.getSerializedSize() + decodeStoredMessage(message).getSizeBytes();
-            if (sizeBytes > MAX_CLAIMED_BYTES && !claimed.isEmpty()) {
+            // A message that ends its connection takes the rest of its batch with it, so retries are claimed alone.
+            if (!claimed.isEmpty() && (sizeBytes > MAX_CLAIMED_BYTES || message.getAttemptCount() > 0)) {
                 break;
             }
             long delaySeconds =
