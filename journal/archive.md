@@ -94,17 +94,4 @@ Three nodes with heaps of 512 MiB were offered 8,000 messages/s for 70 s and acc
 passed `archive verify`; the history check passed too. At that age packs are small and indexes are rewritten often: 3.2 requests per 1,000 messages. The nodes uploaded 16 kB per record
 instead of 11 to 13. The cause was not examined; an update that fails, for example because a read times out, uploads its packs again.
 
-## At 40 PB
-
-Calculated from 11 kB per stored record and 110 bytes of index.
-
-| | Size |
-|---|---|
-| Blocks; packs | 220 million; 660 million |
-| Catalog | About 100 bytes per block: 22 GB, or 1.8 GB per machine of 36 with three replicas |
-| Indexes | 400 TB, 1% of the bytes |
-| Erasure | Six passes in 30 days read every index: 510 blocks and 0.9 GB per second |
-
-Erasure breaks first. It should visit only the rows that have releases, which needs a scan of the catalog and makes the headers unnecessary.
-Each pass also lists all of a writer's objects into memory, and `archive verify` reads one block at a time. The state per node and the time of a repair
-do not change until nodes delete their copies.
+[Eviction](archive-eviction.md) followed, and has the calculation for 40 PB.

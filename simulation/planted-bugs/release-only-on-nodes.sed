@@ -1,4 +1,4 @@
 # source: cluster/src/main/java/io/stageflow/cluster/log/store/ArchiveTier.java
 # faults: KILL
-# seed: 5
-s/if \(!membership\.getMap\(\)\.hasArchive\(\)\) \{/if (isStored) {/
+# seed: 16
+/isStored ->/,$ s/if \(!membership\.getMap\(\)\.hasArchive\(\)\) \{/if (isStored) {/

@@ -47,7 +47,7 @@ async function fetchTrace(queueId) {
     headings: ["queue id", "stored on nodes", "mailbox", "state"],
     rows: (trace?.mailboxes ?? []).map((/** @type {any} */ state) => [
       trace.queue_id,
-      trace.stored_on_node_ids.join(", "),
+      trace.stored_on_node_ids.join(", ") || "archived",
       state.mailbox,
       state.copies.map((/** @type {any} */ copy) => `in ${copy.folder} as UID ${copy.uid}`).join("; ")
         || (state.error ?? trace.waits_for ?? "expunged, or not delivered yet"),

@@ -107,7 +107,7 @@ public final class Archive implements RecordArchive {
 
     @Override
     public boolean hasStore() {
-        return context.settings().hasStore();
+        return ownership.hasFoundStore();
     }
 
     @Override
@@ -129,7 +129,7 @@ public final class Archive implements RecordArchive {
                     if (objects.getIndexDamage().isPresent()) {
                         throw objects.getIndexDamage().get();
                     }
-                    objects.addReleases(row.stored().getReleasesList());
+                    objects.getIndex().addRowReleases(row.stored().getReleasesList());
                     return summarizeBlock(block, row.value(), objects.getIndex());
                 }));
     }

@@ -1,6 +1,5 @@
 package io.stageflow.cluster.archive;
 
-import com.google.protobuf.ByteString;
 import io.stageflow.cluster.archive.format.BlockId;
 import io.stageflow.cluster.archive.format.BlockIndex;
 import io.stageflow.cluster.archive.format.DamagedObjectException;
@@ -8,7 +7,6 @@ import io.stageflow.cluster.archive.format.ObjectFrame;
 import io.stageflow.cluster.archive.format.ObjectName;
 import io.stageflow.cluster.archive.format.PackBuilder;
 import io.stageflow.cluster.archive.format.RecordCipher;
-import io.stageflow.cluster.archive.proto.BlockRelease;
 import io.stageflow.cluster.archive.proto.BlockRow;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -86,14 +84,6 @@ final class BlockObjects {
                         .warn("Ignoring an uncommitted index: {}", damage.getMessage());
             }
             return Optional.empty();
-        }
-    }
-
-    /** Applies the releases that the block's row holds. */
-    void addReleases(List<ByteString> releases) throws IOException {
-        for (ByteString encoded : releases) {
-            BlockRelease release = BlockRelease.parseFrom(encoded);
-            index.addReleases(release.getSequence(), release.getReleases());
         }
     }
 

@@ -145,12 +145,12 @@ final class BlockUpdate {
         abandoned.addAll(lacking);
         long firstNonce = drawNonce();
         return context.runBlocking(() -> {
-                    objects.addReleases(row.stored().getReleasesList());
+                    objects.getIndex().addRowReleases(row.stored().getReleasesList());
                     return applyReleasesAndListUploads(objects.getIndex(), listing);
                 })
                 .thenCompose(records -> uploadRecords(objects, records))
                 .thenCompose(_ -> context.runBlocking(() -> {
-                    objects.addReleases(row.stored().getReleasesList());
+                    objects.getIndex().addRowReleases(row.stored().getReleasesList());
                     if (repair != null && acceptsLoss) {
                         abandonUnreadableRecords(objects.getIndex(), repair);
                     }

@@ -60,24 +60,30 @@ final class BlockVerifier {
     /** Fails with {@link UnavailableException} if an update of the block may have caused a finding. */
     CompletableFuture<Archive.Verification> verifyBlock() {
         return context.catalog()
-                .readBlockRow(block, Catalog.TIMEOUT)
+                .readBlockRowWithReleases(block)
                 .thenCompose(row -> context.runBlocking(() -> readIndex(row))
                         .thenCompose(index -> index.isEmpty()
                                 ? CompletableFuture.completedFuture(null)
                                 : lister.listCopies(block.streamId(), block.getStartSequence(), block.getEndSequence())
-                                        .thenCompose(listing -> compareCopies(row, index.get(), listing)))
+                                        .thenCompose(listing -> compareCopies(row.value(), index.get(), listing)))
                         .thenCompose(_ -> problems.isEmpty()
                                 ? CompletableFuture.completedFuture(null)
-                                : context.catalog().requireBlockRow(block, row)))
+                                : context.catalog().requireBlockRow(block, row.value())))
                 .thenApply(_ -> new Archive.Verification(
                         packCount, intactCount, intactCount - comparedCount - releasedCount, releasedCount, problems));
     }
 
-    private Optional<BlockIndex> readIndex(BlockRow row) throws IOException {
-        Optional<ObjectName.Index> name = Catalog.findIndexName(row);
+    /** Counts the records that the row has released, and leaves them out. */
+    private Optional<BlockIndex> readIndex(Catalog.Row<BlockRow> row) throws IOException {
+        Optional<ObjectName.Index> name = Catalog.findIndexName(row.value());
         try {
-            return Optional.of(
-                    name.isEmpty() ? new BlockIndex(block) : context.objects().readIndex(block, name.get()));
+            BlockIndex index =
+                    name.isEmpty() ? new BlockIndex(block) : context.objects().readIndex(block, name.get());
+            int storedCount = index.listEntries().size();
+            index.addRowReleases(row.stored().getReleasesList());
+            releasedCount = storedCount - index.listEntries().size();
+            intactCount = releasedCount;
+            return Optional.of(index);
         } catch (DamagedObjectException damage) {
             problems.add(String.valueOf(damage.getMessage()));
             return Optional.empty();

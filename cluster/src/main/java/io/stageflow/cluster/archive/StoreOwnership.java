@@ -80,6 +80,12 @@ final class StoreOwnership {
         return Optional.ofNullable(failure);
     }
 
+    boolean hasFoundStore() {
+        return lastMarkerName != null
+                && !(failure instanceof ArchiveException refusal
+                        && refusal.reason == ArchiveException.Reason.WRONG_STORE);
+    }
+
     /** Throws unless this node may change the store now. */
     void requireOwnership() {
         if (!isConfirmed

@@ -23,7 +23,7 @@ public interface RecordArchive {
             SequenceSet erased,
             SequenceSet abandoned) {}
 
-    /** Whether this node has the store's address. Without it, every read of an archived record fails. */
+    /** Whether this process has found the cluster's store at its address, and no other one since. */
     boolean hasStore();
 
     /**

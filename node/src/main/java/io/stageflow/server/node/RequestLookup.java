@@ -88,6 +88,12 @@ public final class RequestLookup {
         }
         RecordContent content = readAnyCopy(references);
         if (content == null) {
+            content = node.getLog()
+                    .readArchivedContent(MessageId.parseText(requestId))
+                    .join()
+                    .orElse(null);
+        }
+        if (content == null) {
             if (!silentNodeIds.isEmpty()) {
                 throw new UnavailableException(
                         "requestId=%s was not found, but nodes %s did not answer".formatted(requestId, silentNodeIds));

@@ -107,7 +107,7 @@ final class TraceCommand implements Callable<Integer> {
                                                 receipt.recipients())));
         printLine(
                 "stored",
-                "on nodes " + trace.storedOnNodeIds()
+                (trace.storedOnNodeIds().isEmpty() ? "in the archive" : "on nodes " + trace.storedOnNodeIds())
                         + (trace.silentNodeIds().isEmpty() ? "" : "; no answer from nodes " + trace.silentNodeIds()));
         if (trace.waitsFor() != null) {
             printLine("undelivered", trace.waitsFor());

@@ -66,8 +66,9 @@ class ArchiveCommandTest {
                 directory,
                 ProductionCluster.SYNTHETIC_USERS + "archive.url = file://" + store + "\narchive.after = 1s\n")) {
             cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
-            cluster.sendMessage(0, "user1", "archivedword");
+            String queueId = cluster.sendMessage(0, "user1", "archivedword");
             waitForVerification(cluster, "1 have no copy on a node");
+            cluster.runCommand("trace " + queueId).assertResult(0, "user1@example.test");
 
             Path movedStore = Files.move(store, directory.resolve("moved"));
             Files.createDirectory(store);

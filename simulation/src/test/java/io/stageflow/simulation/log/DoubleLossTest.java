@@ -3,6 +3,7 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.archive.ArchiveSettings;
 import io.stageflow.cluster.keyed.proto.LostItem;
 import io.stageflow.cluster.keyed.proto.LostItemsResponse;
 import io.stageflow.cluster.log.MessageId;
@@ -13,13 +14,17 @@ import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.core.scheduler.Priority;
+import io.stageflow.simulation.SimulatedBlobStore;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -34,6 +39,12 @@ class DoubleLossTest {
     private final List<Request> acknowledgedRequests = new ArrayList<>();
     private final Map<ClusterNode<Integer>, SourceSession<Integer>> sessions = new HashMap<>();
 
+    private final Set<MessageId> evictedIds = new HashSet<>();
+
+    static LongStream listArchiveSeeds() {
+        return LongStream.range(0, Long.getLong("seedCount", 2));
+    }
+
     static LongStream listSeeds() {
         // In these seeds a record has a copy on another pair, has only a discarded copy, or is referenced at one.
         return LongStream.concat(LongStream.of(4, 13, 36, 196, 975), LongStream.range(0, Long.getLong("seedCount", 2)));
@@ -42,7 +53,50 @@ class DoubleLossTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void deliversOrReportsEveryAcknowledgedRequest(long seed) {
+        loseTwoMembers(new LogCluster(seed, 5 + (int) (seed % 4)), () -> {}, () -> {});
+    }
+
+    /** The survivor may lack rows of the catalog too. */
+    @ParameterizedTest
+    @MethodSource("listArchiveSeeds")
+    void deliversEveryEvictedRequest(long seed) {
         LogCluster cluster = new LogCluster(seed, 5 + (int) (seed % 4));
+        SimulatedBlobStore store = new SimulatedBlobStore(cluster.simulation, seed);
+        cluster.archiveSettings =
+                Optional.of(new ArchiveSettings(store, Duration.ofSeconds(1), /* evictsRecords= */ true));
+        for (SimulatedMachine<?> machine : cluster.machines.listMachines()) {
+            machine.kill();
+            machine.setErasurePeriod(Duration.ofSeconds(30));
+        }
+        cluster.machines.startNodes();
+        cluster.awaitReady();
+        cluster.simulation.advanceTime(Duration.ofSeconds(5));
+        store.setFaultProbability(0.02);
+
+        loseTwoMembers(
+                cluster,
+                () -> {
+                    cluster.simulation.advanceTime(Duration.ofSeconds(12));
+                    acknowledgedRequests.stream()
+                            .map(Request::messageId)
+                            .filter(messageId -> cluster.machines.listRunningNodes().stream()
+                                    .anyMatch(node -> node.getLog().isEvicted(messageId)))
+                            .forEach(evictedIds::add);
+                },
+                () -> {
+                    cluster.waitUntil(() -> cluster.findFailure(
+                                    node -> node.findArchive().orElseThrow().takeOverStore(false))
+                            .isEmpty());
+                    cluster.simulation.advanceTime(Duration.ofSeconds(10));
+                    store.setFaultProbability(0);
+                    cluster.simulation.advanceTime(Duration.ofSeconds(10));
+                });
+
+        assertThat(store.decryptRecords().keySet()).containsAll(evictedIds);
+        assertThat(cluster.machines.sumMetric("log_evicted_records")).isPositive();
+    }
+
+    private void loseTwoMembers(LogCluster cluster, Runnable beforeLoss, Runnable beforeCheck) {
         ClusterMap map = cluster.initialMap;
         SplittableRandom random = cluster.simulation.getRandom().split();
         List<Integer> memberIds =
@@ -56,6 +110,7 @@ class DoubleLossTest {
         cluster.machines.getNetwork().setNodeIsolated(memberIds.getFirst(), random.nextBoolean());
         survivors.get(random.nextInt(survivors.size())).getDisk().setSlowdown(200);
         sendRequests(cluster, random);
+        beforeLoss.run();
         lostIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).cutPower());
         cluster.machines.getNetwork().clearFaults();
         survivors.forEach(machine -> machine.getDisk().setSlowdown(1));
@@ -79,6 +134,7 @@ class DoubleLossTest {
                         + cluster.machines.sumMetric("source_undelivered_requests")
                 == 0);
 
+        beforeCheck.run();
         List<StreamGaps> streamGaps = cluster.runCall(ClusterNode::listStreamGaps);
         assertThat(acknowledgedRequests).isNotEmpty();
         IntStream.range(0, map.getPartitionCount())
@@ -137,6 +193,7 @@ class DoubleLossTest {
                         .add(deliveredIds.indexOf(request.requestId));
                 continue;
             }
+            assertThat(evictedIds).doesNotContain(request.messageId);
             assertThat(isListed || isInGap)
                     .as("%s is reported for partitionId=%d", request, partitionId)
                     .isTrue();

@@ -225,6 +225,20 @@ class EvictionTest extends ArchiveFixture {
     }
 
     @Test
+    void evictsNothingToAStoreThatOnlyOneNodeReaches() {
+        for (int nodeId : List.of(1, 2)) {
+            cluster.archiveSettings = Optional.of(createSettings(new SimulatedBlobStore(cluster.simulation, nodeId)));
+            restartMachine(cluster.machines.getMachine(nodeId));
+        }
+        List<Element> elements = sendRequests("a", 1, 1000);
+        awaitArchived(elements);
+
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(listHolderIds(elements.getFirst())).hasSizeGreaterThanOrEqualTo(2);
+    }
+
+    @Test
     void takesOverAnEmptyStoreOnlyIfAllowed() {
         awaitEvicted(sendRequests("a", 1, 1000));
         cluster.archiveSettings = Optional.of(createSettings(new SimulatedBlobStore(cluster.simulation, 2)));

@@ -1,6 +1,7 @@
 package io.stageflow.cluster.archive.format;
 
 import com.google.protobuf.ByteString;
+import io.stageflow.cluster.archive.proto.BlockRelease;
 import io.stageflow.cluster.archive.proto.IndexTrailer;
 import io.stageflow.cluster.archive.proto.RecordSummary;
 import io.stageflow.cluster.log.proto.RecordReleases;
@@ -168,6 +169,14 @@ public final class BlockIndex {
                             entry.slot(),
                             summary.toBuilder().setReleases(merged).build()));
             isChanged = true;
+        }
+    }
+
+    /** Applies the encoded {@link BlockRelease}s of the block's row. */
+    public void addRowReleases(List<ByteString> releases) throws IOException {
+        for (ByteString encoded : releases) {
+            BlockRelease release = BlockRelease.parseFrom(encoded);
+            addReleases(release.getSequence(), release.getReleases());
         }
     }
 

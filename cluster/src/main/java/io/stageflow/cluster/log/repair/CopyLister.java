@@ -123,7 +123,10 @@ public final class CopyLister {
      */
     public CompletableFuture<?> evictRecords(StreamId streamId, SequenceSet sequences) {
         StoredStream stream = streams.get(streamId);
-        if (stream == null || stream.copysetIds.isEmpty()) {
+        // A store that only a minority reaches may be a mistake, such as a directory on one node's own disk.
+        if (stream == null
+                || stream.copysetIds.isEmpty()
+                || 2 * stream.archivingNodeIds.size() <= stream.listingNodeIds.size()) {
             return CompletableFuture.completedFuture(null);
         }
         SequenceSet evicted = stream.evicted.copy();

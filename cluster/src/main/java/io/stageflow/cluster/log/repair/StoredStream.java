@@ -45,7 +45,7 @@ public final class StoredStream {
     /** The nodes with data that answered when the streams were listed. */
     List<Integer> listingNodeIds = List.of();
 
-    /** Those of them that have an archive. */
+    /** Those of them that reach the archive's store. */
     List<Integer> archivingNodeIds = List.of();
 
     StoredStream(StreamId streamId) {

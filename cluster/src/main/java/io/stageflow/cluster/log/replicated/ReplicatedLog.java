@@ -65,6 +65,7 @@ import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -412,6 +413,14 @@ public final class ReplicatedLog implements MessageLog {
         return reference.equals(BodyReference.EMPTY)
                 ? CompletableFuture.completedFuture(new RecordContent(0, List.of(), null, List.of(), new byte[0]))
                 : readRecord(reference, WHOLE_BODY, priority).thenApply(RecordCodec::decodeRecord);
+    }
+
+    /** Returns nothing unless the cluster has an archive that stores the record. Thread-safe. */
+    public CompletableFuture<Optional<RecordContent>> readArchivedContent(MessageId messageId) {
+        return CompletableFuture.completedFuture(messageId)
+                .thenComposeAsync(
+                        context.archiveTier()::findRecord, context.environment().getEventLoop())
+                .thenApply(record -> record.map(RecordCodec::decodeRecord));
     }
 
     private CompletableFuture<byte[]> readRecord(BodyReference reference, int prefixBytes, Priority priority) {

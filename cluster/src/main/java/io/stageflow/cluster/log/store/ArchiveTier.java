@@ -11,6 +11,7 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.UnavailableException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,20 @@ public final class ArchiveTier {
             throw new UnavailableException("this node's map does not have the archive yet");
         }
         return archive;
+    }
+
+    /** Returns nothing unless the cluster has an archive that stores the record. */
+    public CompletableFuture<Optional<byte[]>> findRecord(MessageId messageId) {
+        if (!membership.getMap().hasArchive()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return getArchive().readRecord(messageId, /* isEvicted= */ false).thenApply(result -> {
+            if (result == ReadResult.Absence.UNREADABLE) {
+                throw new BodyUnreadableException(
+                        "the archived copy of messageId=" + messageId + " is missing or damaged");
+            }
+            return result instanceof ReadResult.Intact(byte[] record) ? Optional.of(record) : Optional.empty();
+        });
     }
 
     /** Reads the record from the archive if {@code nodeRead} fails. */
