@@ -78,14 +78,14 @@ with 1.9 requests each, since a mailbox has about one message per page. `archive
 | Reading the records | 1.1% |
 | Seeks over tombstones; one seek per listed batch | 1.0%; 0.6%. Both were removed afterwards, and not measured again |
 
-The peak with and without an archive was not compared. **One request per 1,000 messages is missed at this age:** 1.6, without the check's reads. About 0.6 are markers, whose interval is an eighth of the age,
+The peak with and without an archive was not compared. **One request per 1,000 messages is missed at this age:** 2.8. The loss monitor's random reads caused 1.2, and it now samples only bodies that are on the nodes. Of the other 1.6, about 0.6 are markers, whose interval is an eighth of the age,
 and a block took 16 s to fill but waits only a quarter of the age. A full block takes ten requests, or 0.6 per 1,000.
 
-REPAIR
+
 
 ## At 40 PB
 
-The next target has 36 machines and 40,000 messages/s of 75 KB at the daily peak. This calculation takes half of that as the mean, the stored share measured above (55%, so 41 kB and 1.1 records per message), and 40 PB as the store's size.
+The next target has 36 machines and 40,000 messages/s of 75 KB at the daily peak. This calculation takes half of that as the mean, the stored share measured above (55%, so 41 kB), 1.1 records per message, and 40 PB as the store's size.
 
 | | Calculation | Size |
 |---|---|---|

@@ -101,7 +101,10 @@ public final class LostItemFinder {
         return partitions;
     }
 
-    /** Reads the body of one output of a local replica. Fails while a holder may still return. Thread-safe. */
+    /**
+     * Reads the body of one output of a local replica. In place of an evicted one, whose read the store would charge
+     * for, it takes a random later output. Fails while a holder may still return. Thread-safe.
+     */
     public CompletableFuture<Boolean> isOutputLost(int partitionId, long sequence) {
         return CompletableFuture.supplyAsync(
                         () -> partitionOutputs.readOutputs(partitionId, sequence, sequence + 1),
@@ -109,8 +112,20 @@ public final class LostItemFinder {
                 .thenComposeAsync(
                         outputs -> outputs.isEmpty()
                                 ? CompletableFuture.completedFuture(false)
-                                : log.isBodyLost(outputs.getFirst().body()),
+                                : log.isBodyEvicted(outputs.getFirst().body())
+                                        .thenCompose(isEvicted -> isEvicted
+                                                ? isLaterOutputLost(partitionId, sequence)
+                                                : log.isBodyLost(
+                                                        outputs.getFirst().body())),
                         environment.getEventLoop());
+    }
+
+    private CompletableFuture<Boolean> isLaterOutputLost(int partitionId, long sequence) {
+        long laterCount = partitionOutputs.getLastSequence(partitionId) - sequence;
+        return laterCount <= 0
+                ? CompletableFuture.completedFuture(false)
+                : isOutputLost(
+                        partitionId, sequence + 1 + environment.getRandom().nextLong(laterCount));
     }
 
     /** Retries, because slot moves and leader changes follow a loss. */

@@ -65,6 +65,22 @@ class EvictionTest extends ArchiveFixture {
     }
 
     @Test
+    void aSampleForLossesTakesABodyOnTheNodesInPlaceOfAnEvictedOne() {
+        awaitEvicted(sendRequests("a", 5, 1000));
+        int partitionId = cluster.initialMap.findPartitionId("a");
+        AtomicInteger requestCount = countBlockRequests();
+        assertThat(cluster.<Boolean>runCall(node -> node.getLostItemFinder().isOutputLost(partitionId, 1)))
+                .isFalse();
+        assertThat(requestCount).hasValue(0);
+
+        sendRequests("a", 1, 1000);
+        destroyNodeCopies();
+
+        // The local replica applies the last delivery again after its start.
+        cluster.waitUntil(() -> cluster.runCall(node -> node.getLostItemFinder().isOutputLost(partitionId, 1)));
+    }
+
+    @Test
     void keepsItsCopiesUntilAListingShowsTheIndex() {
         store.setUnlistedNames(name -> name.endsWith(".index"));
         List<Element> elements = sendRequests("a", 1, 1000);

@@ -10,6 +10,7 @@ import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.RecordArchive;
+import io.stageflow.cluster.log.RecordArchivedException;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.log.RecordLocation;
@@ -166,6 +167,18 @@ public final class ReplicatedLog implements MessageLog {
 
     public LogInventory getInventory() {
         return new LogInventory(context, copyFinder, appender);
+    }
+
+    /** Asks the holders of {@code reference} whether they have evicted its record. It never asks the archive. */
+    public CompletableFuture<Boolean> isBodyEvicted(BodyReference reference) {
+        if (!context.getMap().hasArchive() || reference.equals(BodyReference.EMPTY)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return copyFinder
+                .readAnyCopy(
+                        List.of(RecordLocation.decode(reference.encoded())), /* prefixBytes= */ 0, Priority.CATCH_UP)
+                .handle((_, failure) ->
+                        failure != null && Futures.unwrapFailure(failure) instanceof RecordArchivedException);
     }
 
     /** Reads a body, and returns whether a part of it has no readable copy although it was not reclaimed. */
