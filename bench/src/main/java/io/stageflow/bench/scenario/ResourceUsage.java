@@ -13,11 +13,17 @@ record ResourceUsage(
         double compilerSeconds,
         double writtenBytes,
         double sentBytes) {
+    /** Among many machines, one is often so slow that a node misses a request for its status. */
+    private static final int MAX_ATTEMPT_COUNT = 4;
+
     static ResourceUsage measure(BenchRun run, LoadGenerator generator) throws IOException {
         ClusterMonitor.Sample sample = run.monitor.takeSample();
-        if (sample.statuses().size() < run.monitor.cluster().nodes().size()) {
-            throw new IOException(
-                    "Only nodeCount=" + sample.statuses().size() + " answered while the peak was measured");
+        for (int attempt = 1; sample.statuses().size() < run.monitor.cluster().nodes().size(); attempt++) {
+            if (attempt == MAX_ATTEMPT_COUNT) {
+                throw new IOException(
+                        "Only nodeCount=" + sample.statuses().size() + " answered while the peak was measured");
+            }
+            sample = run.monitor.takeSample();
         }
         ResourceUsage local = new ResourceUsage(
                 System.currentTimeMillis() / 1e3,
