@@ -310,3 +310,30 @@ Questions, written before the run. b4d3e84c held mail for 202 s at this size, be
 1. Does `bad-day` pass on 1,000 quarter-core nodes, and does a warm-up of 8 minutes make the run valid?
 2. What does a message cost there against 40 nodes of the same shape, and which parts grow?
 3. What do the busiest partition's members spend their CPU on while its index is late?
+
+### Answers
+
+c5814c27, with the command of the 100-node runs and `--nodes 1000 --node-cores 0.25 --heap-mib 768 --warm-up 8m`, on 125 four-core AMD EPYC virtual machines: eight nodes on two CPUs, and two for the generator.
+The 40 nodes ran beside them on five more. **One run each. The large one failed and is invalid, and the small one filled its disks in the overload's third minute.**
+One machine was so slow that its generator gave up in the second peak, and the generators' p99 lag was 0.7 s. 128,958 deliveries were read back without a violation.
+
+| | 40 nodes: peak | Overload | 1,000 nodes: peak | **Overload** |
+|---|---|---|---|---|
+| Goodput, messages/s | 4,613 | 4,675 and 4,084 in the first two minutes | 63,585 | 88,141; 63,905; 59,919 by minute |
+| Per core; in the overload only legitimate mail, with postponed work | 462 | | 256 | **220** |
+| Duration with postponed work; limit, s | | | 60; 5.3 | 223; 26 (8.6x) |
+| Delivered on half; 90%; all nodes, s after the load | | | 2; 3; 5 | 2; 4; 7 |
+| Indexed on half; 90%; all nodes, s after the load | | | 4; 6; 10 | 51; 67; 127 |
+| Acknowledgment: median; p99, ms | 160; 541 | 229; 766 | 167; 668 | 295; 967 |
+| IMAP command: median; p99, ms | 103; 391 | 123; 627 | 144; 954 | 203; **1,343** |
+| Oldest undelivered message, s | 3.4 | | 18.7 | **33.9** |
+| Attempts without a reply on slow nodes | | 63% | | 15% |
+| Computing; kernel; steal; waiting | | | 70%; 19%; 7%; 4% | 70%; 19%; 10%; 2% |
+| CPU µs per message during the load | | 2,187 | 3,453 | 2,954 (**1.35x**) |
+| Writes to peers; remote body reads, per message | | 3.1; 0.9 | 10.5 | 8.3; 1.5 |
+
+1. It does not pass, but the starvation of b4d3e84c is gone: 34 s against 202. That build had 75 legitimate messages/s per core, on colder nodes of other machines, so the two figures are no ratio.
+   `bench` counted the warm-up in steps, which take up to two seconds among 125 generators, so it lasted 18 minutes. It now counts seconds.
+2. A node makes about 600 writes to peers per second, whatever its load, against 330 among 40. At half of peak the nodes still used 86% of their CPU. Delivery requests grew tenfold per message.
+   In the overload the summaries expired before their ranges ran, so the median node's index was a minute behind, bodies were read again, and goodput fell by 30% after the first minute.
+3. Not established here: the profiler missed those nodes. [Ten local nodes](hot-partition.md) showed that searches of the hottest mailbox were the cause.

@@ -18,7 +18,9 @@ record ResourceUsage(
 
     static ResourceUsage measure(BenchRun run, LoadGenerator generator) throws IOException {
         ClusterMonitor.Sample sample = run.monitor.takeSample();
-        for (int attempt = 1; sample.statuses().size() < run.monitor.cluster().nodes().size(); attempt++) {
+        for (int attempt = 1;
+                sample.statuses().size() < run.monitor.cluster().nodes().size();
+                attempt++) {
             if (attempt == MAX_ATTEMPT_COUNT) {
                 throw new IOException(
                         "Only nodeCount=" + sample.statuses().size() + " answered while the peak was measured");

@@ -5,6 +5,9 @@
  * ({@code RangeProcessor}) and sends the results to two holders ({@code LocalStore}). The only persistent state is each
  * holder's coverage, which its store commits together with the results.
  *
+ * <p>A holder that lacks many results copies them from another one instead ({@code CopyScheduler},
+ * {@code ResultExporter} and {@code ResultImporter}).
+ *
  * <p>Invariants: a member never reports coverage whose results it lacks. The scheduler's state is a cache of these
  * reports, so a change of leader, or two leaders at once, can only repeat work. The backlog is a set of ranges, and
  * takes no memory per output.
