@@ -98,6 +98,11 @@ final class LocalStore {
                 .build();
     }
 
+    /** {@code deltas} encodes outputs that a processor has found not to be retractions. */
+    void skipOrdinaryOutputs(DeferredTarget target, List<Long> deltas) {
+        sweeper.recordProcessedOutputs(target, SequenceSet.fromDeltas(deltas));
+    }
+
     CompletableFuture<StoreResultsResponse> storeResults(StoreResultsRequest request, List<byte[]> values) {
         StoreSession session = requireCapacity(request.getTarget());
         int partitionId = request.getTarget().getPartitionId();
@@ -106,7 +111,7 @@ final class LocalStore {
         SequenceSet omitted = SequenceSet.fromDeltas(request.getOmittedSequencesList());
         BooleanSupplier hasOmittedResults =
                 () -> session.findMissing(partitionId, omitted).isEmpty();
-        sweeper.skipOutputs(request.getTarget(), SequenceSet.fromDeltas(request.getOrdinarySequencesList()));
+        skipOrdinaryOutputs(request.getTarget(), request.getOrdinarySequencesList());
 
         long sizeBytes = computeSizeBytes(request, values);
         // Results hold memory, so storing them precedes producing more.
@@ -304,7 +309,7 @@ final class LocalStore {
      * none.
      */
     @Nullable
-    RetractionPass startRetractionPass(int partitionId) {
+    RetractionPass startRetractionPass(int partitionId, long maxEndSequence) {
         StoreSession session = updater.getSession();
         DeferredTarget target =
                 context.createTarget(partitionId, context.outputs().getLossGeneration(partitionId));
@@ -312,7 +317,7 @@ final class LocalStore {
             return null;
         }
         long startSequence = session.store.getRetractionCursor(partitionId);
-        long endSequence = context.outputs().getLastSequence(partitionId) + 1;
+        long endSequence = Math.min(maxEndSequence, context.outputs().getLastSequence(partitionId) + 1);
         SequenceSet.Range added = session.addedSpans.remove(partitionId);
         if (added != null) {
             startSequence = Math.min(startSequence, added.start());

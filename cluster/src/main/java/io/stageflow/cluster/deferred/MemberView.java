@@ -9,6 +9,10 @@ final class MemberView {
 
     final int nodeId;
     SequenceSet coverage = new SequenceSet();
+
+    /** The outputs that are not retractions, for its next poll. */
+    SequenceSet ordinarySequences = new SequenceSet();
+
     CoverageStatus status = CoverageStatus.getDefaultInstance();
     double outputsPerSecond;
     /** Whether one of the last two requests for its coverage succeeded. Its results count only then. */

@@ -45,6 +45,10 @@ final class PartitionCoverage {
         }
     }
 
+    void addOrdinarySequences(SequenceSet sequences) {
+        members.forEach(member -> member.ordinarySequences.addAll(sequences));
+    }
+
     void setLastSequence(long lastSequence) {
         this.lastSequence = lastSequence;
     }
@@ -118,7 +122,9 @@ final class PartitionCoverage {
         CoverageRequest request = CoverageRequest.newBuilder()
                 .setTarget(target)
                 .setLastSequence(lastSequence)
+                .addAllOrdinarySequences(member.ordinarySequences.toDeltas())
                 .build();
+        member.ordinarySequences = new SequenceSet();
         Futures.handleResult(
                 context.environment(),
                 context.rpc()

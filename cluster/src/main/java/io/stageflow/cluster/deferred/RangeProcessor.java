@@ -496,6 +496,7 @@ final class RangeProcessor {
                     builder.build(),
                     results.stream().map(DeferredStore.Result::value).toList());
             ProcessRangeResponse.Builder outcomes = ProcessRangeResponse.newBuilder()
+                    .addAllOrdinarySequences(builder.getOrdinarySequencesList())
                     .setOutputCount((int) (builder.getEndSequence() - builder.getStartSequence()));
             return Futures.awaitAll(request.getHolderNodeIdsList().stream()
                             .map(nodeId -> sendToHolder(nodeId, packet, outcomes))

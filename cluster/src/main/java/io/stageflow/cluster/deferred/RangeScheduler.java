@@ -592,6 +592,7 @@ final class RangeScheduler {
         rangeLength = Math.min(Math.max(fittingLength, MIN_RANGE_LENGTH), getMaxRangeLength());
         response.getOutcomesList()
                 .forEach(outcome -> coverage.getMember(outcome.getNodeId()).recordOutcome(outcome));
+        coverage.addOrdinarySequences(SequenceSet.fromDeltas(response.getOrdinarySequencesList()));
         failedSequences.removeRange(assignment.range.start(), assignment.range.start() + response.getOutputCount());
         if (response.getOutcomesList().stream().anyMatch(HolderOutcome::hasStatus)) {
             assignment.summaries.scheduleRelease(context, assignment.range.start() + response.getOutputCount());

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Applies retractions to this node's store. It reads them from the local replicas, so a member that was down misses
@@ -34,6 +35,10 @@ final class RetractionSweeper {
     private final ArrayDeque<Integer> remainingPartitionIds = new ArrayDeque<>();
 
     private final Map<DeferredTarget, SequenceSet> skippedOutputs = new HashMap<>();
+
+    /** By partition, the end of the outputs that were reported since its last pass. */
+    private final Map<Integer, Long> reportedEnds = new HashMap<>();
+
     private long overloadStartNanos;
 
     RetractionSweeper(DeferredContext context, LocalStore store) {
@@ -42,8 +47,19 @@ final class RetractionSweeper {
         this.store = store;
     }
 
+    /** Like {@link #skipOutputs}. The next pass ends with them, because their successors will be reported too. */
+    void recordProcessedOutputs(DeferredTarget target, SequenceSet sequences) {
+        if (!sequences.isEmpty()) {
+            skipOutputs(target, sequences);
+            reportedEnds.merge(
+                    target.getPartitionId(),
+                    sequences.getRange(sequences.getRangeCount() - 1).end(),
+                    Math::max);
+        }
+    }
+
     /** Saves reading {@code sequences}, which are known not to be retractions. */
-    void skipOutputs(DeferredTarget target, SequenceSet sequences) {
+    private void skipOutputs(DeferredTarget target, SequenceSet sequences) {
         SequenceSet skipped = skippedOutputs.computeIfAbsent(target, _ -> new SequenceSet());
         skipped.addAll(sequences);
         if (skipped.getRangeCount() > MAX_SKIPPED_RANGE_COUNT) {
@@ -67,7 +83,9 @@ final class RetractionSweeper {
 
     private void startNextPass() {
         while (!remainingPartitionIds.isEmpty()) {
-            LocalStore.RetractionPass pass = store.startRetractionPass(remainingPartitionIds.remove());
+            int partitionId = remainingPartitionIds.remove();
+            LocalStore.RetractionPass pass = store.startRetractionPass(
+                    partitionId, Objects.requireNonNullElse(reportedEnds.remove(partitionId), Long.MAX_VALUE));
             if (pass != null) {
                 runStep(pass, pass.range.start());
                 return;

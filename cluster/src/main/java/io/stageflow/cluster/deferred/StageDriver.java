@@ -100,6 +100,7 @@ final class StageDriver implements DeferredClient {
         if (history != null) {
             history.recordSequence(context.getNanoTime(), request.getLastSequence(), target.getLossGeneration());
         }
+        store.skipOrdinaryOutputs(target, request.getOrdinarySequencesList());
         return store.getStatus(target).toBuilder()
                 .setOutputsPerSecond(processor.getOutputsPerSecond() / Math.max(1, histories.size()))
                 .build();

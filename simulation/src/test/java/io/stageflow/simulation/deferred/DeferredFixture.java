@@ -67,6 +67,7 @@ final class DeferredFixture {
 
     int batchCount;
     int readCount;
+    long readOutputCount;
     long poisonSequence;
     long lastSequence;
     long lossGeneration;
@@ -327,6 +328,7 @@ final class DeferredFixture {
 
         @Override
         public List<KeyedOutput> readOutputs(int partitionId, long startSequence, long endSequence) {
+            readOutputCount += endSequence - startSequence;
             return createOutputs(startSequence, endSequence);
         }
 

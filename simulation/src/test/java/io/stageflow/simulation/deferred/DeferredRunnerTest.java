@@ -292,6 +292,24 @@ class DeferredRunnerTest {
     }
 
     @Test
+    void spareMemberWithResultsReadsOnlyTheRetractions() {
+        DeferredFixture run = new DeferredFixture(1, /* keepsResults= */ true);
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            run.fullDiskNodeId = nodeId;
+            run.emitOutputs(100, 10);
+        }
+        run.fullDiskNodeId = -1;
+        run.emitOutputs(100, 10);
+        run.readOutputCount = 0;
+        run.retractedSequences.put(run.lastSequence + 1000, 500L);
+        run.emitOutputs(100, 60);
+
+        // The leader reads each output for its range.
+        assertThat(run.readOutputCount).isBetween(5500L, 7500L);
+        assertThat(run.stores.values()).noneMatch(store -> store.resultSequences.contains(500));
+    }
+
+    @Test
     void postponesRetractionsForFifteenMinutesOfOverload() {
         DeferredFixture run = new DeferredFixture(1, /* keepsResults= */ true);
         run.retractedSequences.put(101L, 1L);
