@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param input an encoded {@code StoredRequest}, or null for a body that is stored without running the graph
  * @param chunks results of {@link MessageLog#appendChunk}
  * @param tail at most {@link io.stageflow.core.graph.Body#CHUNK_SIZE_BYTES}
- * @param summaryConsumer for the stages that run on the writer; it is not stored
+ * @param summaryConsumer for the stages of the writer's first pass; it is not stored
  */
 public record RecordContent(
         long predecessorSequence,

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -391,7 +392,8 @@ public final class DistributedQueue<I, O> {
         private CompletableFuture<Packet<StageResponse>> callConsumer() {
             StageRequest.Builder request = StageRequest.newBuilder().setStageName(vertex.name());
             for (Task task : tasks) {
-                StageItem.Builder item = request.addItemsBuilder();
+                StageItem.Builder item =
+                        request.addItemsBuilder().setNeedsSummary(task.content.summaryConsumer() != null);
                 try {
                     item.setInput(localConsumer.encodeInput(task.input));
                 } catch (UnavailableException failure) {
@@ -412,6 +414,10 @@ public final class DistributedQueue<I, O> {
             try {
                 StageResult<O> result = localConsumer.decodeResult(encoded);
                 task.unansweredCount--;
+                Consumer<byte[]> summaryConsumer = task.content.summaryConsumer();
+                if (summaryConsumer != null && !encoded.getSummary().isEmpty()) {
+                    summaryConsumer.accept(encoded.getSummary().toByteArray());
+                }
                 return result;
             } catch (UnavailableException _) {
                 return new StageResult.Unavailable<>();

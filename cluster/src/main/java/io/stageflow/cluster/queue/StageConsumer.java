@@ -1,6 +1,7 @@
 package io.stageflow.cluster.queue;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.execution.proto.ConsumerReport;
 import io.stageflow.cluster.execution.proto.ItemResult;
 import io.stageflow.cluster.execution.proto.StageItem;
@@ -10,6 +11,7 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.UnavailableException;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,11 +94,22 @@ final class StageConsumer<I, O> {
             List<BodyReference> chunks = items.get(index).getChunkReferencesList().stream()
                     .map(chunk -> new BodyReference(chunk.toByteArray()))
                     .toList();
+            AtomicReference<byte[]> summary = new AtomicReference<>();
             RecordContent content = new RecordContent(
-                    0, List.of(), null, chunks, request.attachments().get(index));
+                    0,
+                    List.of(),
+                    null,
+                    chunks,
+                    request.attachments().get(index),
+                    items.get(index).getNeedsSummary() ? summary::set : null);
             processItem(inputs.get(index), content, result -> {
                 try {
-                    response.setResults(itemIndex, encodeResult(result));
+                    ItemResult.Builder encoded = encodeResult(result);
+                    byte[] summaryBytes = summary.get();
+                    if (summaryBytes != null && summaryBytes.length <= Body.MAX_SUMMARY_BYTES) {
+                        encoded.setSummary(UnsafeByteOperations.unsafeWrap(summaryBytes));
+                    }
+                    response.setResults(itemIndex, encoded);
                 } catch (UnavailableException failure) {
                     future.completeExceptionally(failure);
                 }

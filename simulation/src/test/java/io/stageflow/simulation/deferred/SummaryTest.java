@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.BatchedDeferredStage;
@@ -20,6 +21,7 @@ import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedMachine;
+import io.stageflow.simulation.SimulatedProcess;
 import io.stageflow.simulation.Simulation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -46,6 +48,7 @@ class SummaryTest {
     private SimulatedCluster<ClusterNode<Integer>> cluster;
     private Simulation simulation;
     private boolean acceptsSummaries = true;
+    private int slowStageNodeId = -1;
     private int lastRequestId;
     private int readCount;
     private int summarizedCount;
@@ -57,6 +60,17 @@ class SummaryTest {
         awaitResults();
 
         assertThat(summarizedCount).isEqualTo(600 * KEY_COUNT_PER_REQUEST);
+        assertThat(readCount).isZero();
+    }
+
+    @Test
+    void stageThatRunsOnAnotherNodeReturnsItsSummary() {
+        slowStageNodeId = 0;
+        startCluster(1, _ -> {});
+        submitRequests(600);
+        awaitResults();
+
+        assertThat(cluster.sumMetric("stage_remote_items")).isGreaterThan(50);
         assertThat(readCount).isZero();
     }
 
@@ -212,7 +226,7 @@ class SummaryTest {
 
     private void startCluster(long seed, Consumer<SimulatedMachine<?>> configureMachine) {
         cluster = new SimulatedCluster<>(seed, NODE_COUNT, environment -> {
-            ClusterNode<Integer> node = new ClusterNode<>(environment, map, createGraph());
+            ClusterNode<Integer> node = new ClusterNode<>(environment, map, createGraph(environment));
             node.getDeliveryForwarder().setMinRelayNodeCount(3);
             node.start();
             return node;
@@ -253,10 +267,14 @@ class SummaryTest {
         return ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
     }
 
-    private Graph<Integer> createGraph() {
+    private Graph<Integer> createGraph(NodeEnvironment environment) {
         StatelessStage<Integer, Integer> summarizer = new StatelessStage<>() {
             @Override
             public Integer processItem(Integer requestId, Body body) {
+                if (environment.getNodeId() == slowStageNodeId) {
+                    SimulatedProcess.consumeCpu(
+                            environment, Duration.ofMillis(40).toNanos());
+                }
                 Consumer<byte[]> summaryConsumer = body.getSummaryConsumer();
                 if (summaryConsumer != null) {
                     summaryConsumer.accept(encodeNumber(-requestId));
