@@ -102,3 +102,8 @@ groups:
         for: 0m
         labels: {severity: critical}
         annotations: {summary: "The replicas of a partition hold different state."}
+      - alert: StageflowSmarthostFailing
+        expr: stageflow_outbound_failing > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Forwarded mail and vacation replies wait for the smarthost."}

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.mail.directory.UserDirectory.Account;
+import io.stageflow.mail.mailbox.Filters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,29 @@ class FileUserStoreTest {
                 .allSatisfy(address ->
                         assertThat(directory.resolveRecipient(address).join()).isEmpty());
         assertThat(directory.authenticate("ann@a.test", "*").join()).isEmpty();
+    }
+
+    @Test
+    void aliasHasTargetsInOtherDomainsOnlyWithASmarthost() throws IOException {
+        String content =
+                "user ann@a.test *\nalias team@a.test ann@a.test, Bob@c.test\nalias all@a.test team@a.test bob@c.test";
+        assertThatThrownBy(() -> openDirectory(content)).hasMessageContaining("smtp.smarthost is not set");
+
+        Path file = testDirectory.resolve("users.txt");
+        Path indexFile = testDirectory.resolve("users.index");
+        LocalDomains domains = new LocalDomains(Set.of("a.test"), "ann@a.test", /* canForward= */ true);
+        store = new FileUserStore(file, indexFile, domains);
+        directory = cluster.startDirectory(store);
+        store.synchronizeRegistry();
+        assertThat(directory.resolveRecipient("all@a.test").join())
+                .extracting(UserDirectory.Account::mailbox)
+                .containsExactlyInAnyOrder("ann@a.test", Filters.createForwardKey("bob@c.test"));
+        assertThat(directory.resolveRecipient("bob@c.test").join()).isEmpty();
+        assertThat(directory.findMailbox("bob@c.test").join()).isEmpty();
+
+        Files.writeString(file, content + " absent@a.test");
+        assertThatThrownBy(() -> UserFileCheck.checkFile(file, domains, List.of()))
+                .hasMessageContaining("has no entry");
     }
 
     /** The hashes come from libxcrypt and libargon2. */

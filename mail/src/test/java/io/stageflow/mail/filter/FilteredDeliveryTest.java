@@ -15,6 +15,7 @@ import io.stageflow.mail.proto.FilterCommand;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.ScriptSet;
 import io.stageflow.mail.proto.StoredMessage;
+import io.stageflow.mail.registry.AccountRegistry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +137,14 @@ class FilteredDeliveryTest {
 
         assertThat(fixture.listLocations()).containsExactly("A");
         assertThat(fixture.countReleases()).isZero();
+    }
+
+    @Test
+    void scriptAloneIsDataOfItsUser() {
+        AccountRegistry registry = new AccountRegistry(fixture.runtime.getKeyedClient());
+        assertThat(registry.hasUserData(USER)).isFalse();
+        fixture.activateScript("redirect \"carl@example.org\";");
+        assertThat(registry.hasUserData(USER)).isTrue();
     }
 
     @Test

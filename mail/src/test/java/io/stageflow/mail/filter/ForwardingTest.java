@@ -132,7 +132,7 @@ class ForwardingTest {
     @Test
     void postfixGetsEachMessageAfterAnOutage() throws IOException {
         InetSocketAddress address = TestProcess.findFreeAddress();
-        OutboundSender sender = createSender(address);
+        OutboundSender sender = createSender(address, Smarthost.Tls.NONE);
         fixture.activateScript("""
                 if header :matches "target" "*" { redirect "${1}@example.net"; }
                 vacation :subject "Away" "I am away";
@@ -147,6 +147,9 @@ class ForwardingTest {
         Path first = Files.createDirectory(directory.resolve("first"));
         try (TestProcess _ =
                 startPostfix(first, address, "{refused@example.net=550 No}, {deferred@example.net=450 Later}")) {
+            assertThat(createSender(address, Smarthost.Tls.STARTTLS).runPass())
+                    .as("has sent without TLS")
+                    .isFalse();
             assertThat(sender.runPass()).isTrue();
             assertThat(sender.runPass()).isFalse();
             assertThat(readHeldMessages(first, 2))
@@ -181,7 +184,7 @@ class ForwardingTest {
                 .isEmpty();
     }
 
-    private OutboundSender createSender(InetSocketAddress address) {
+    private OutboundSender createSender(InetSocketAddress address, Smarthost.Tls tls) {
         KeyDirectory keys = new KeyDirectory() {
             @Override
             public CompletableFuture<List<String>> listMarkedKeys(String mark, String previousKey) {
@@ -205,7 +208,7 @@ class ForwardingTest {
             }
         };
         return new OutboundSender(
-                new Smarthost(address, Smarthost.Tls.NONE, "", "", "mx.example.test"),
+                new Smarthost(address, tls, "", "", "mx.example.test"),
                 keys,
                 fixture.runtime.getKeyedClient(),
                 fixture.runtime.getBodyReader(),

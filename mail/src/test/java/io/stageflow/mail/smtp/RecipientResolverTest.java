@@ -8,6 +8,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.directory.UserDirectory.Account;
+import io.stageflow.mail.mailbox.Filters;
 import io.stageflow.mail.mailbox.stage.MailboxStage;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
@@ -70,6 +71,15 @@ class RecipientResolverTest {
         }
         assertThat(acceptedCount).isEqualTo(12);
         assertThat(getRefusal(10_000)).isEqualTo(Reply.OVER_QUOTA);
+    }
+
+    @Test
+    void externalTargetWaitsForThePartitionsUpgrade() {
+        lookup = CompletableFuture.completedFuture(List.of(new Account(Filters.createForwardKey("a@b.test"), 0)));
+        assertThat(getRefusal(0)).isNull();
+
+        runtime.getKeyedClient().setStageVersion(3);
+        assertThat(resolver.resolveRecipient("ann@a.test", 0, 1)).isCompletedExceptionally();
     }
 
     @Test

@@ -119,7 +119,7 @@ final class TraceCommand implements Callable<Integer> {
                         state.mailbox() + ": "
                                 + (state.error() != null
                                         ? "unknown: " + state.error()
-                                        : "absent (expunged, or not delivered yet)"));
+                                        : "absent (expunged, or not delivered yet; or discarded or forwarded by a filter)"));
             }
             for (MessageTrace.Copy copy : state.copies()) {
                 printLine("mailbox-write", "%s: %s, UID %d".formatted(state.mailbox(), copy.folder(), copy.uid()));

@@ -34,7 +34,7 @@ class FiltersTest {
     static void startCluster() throws Exception {
         PrivateFiles.writeString(
                 directory.resolve("users.txt"),
-                Stream.of("ann", "bob", "cy", "dee", "eve")
+                Stream.of("ann", "bob", "cy", "dee", "eve", "fay", "gus")
                                 .map(user -> "user %s@example.test %s\n"
                                         .formatted(user, Crypt.crypt("secret", "$6$" + user)))
                                 .collect(Collectors.joining())
@@ -159,6 +159,22 @@ class FiltersTest {
         assertThat(cluster.runManageSieve("cy", "LISTSCRIPTS"))
                 .hasSize(2)
                 .allMatch(line -> line.matches("\"Restored-.* (Büro|b)\""));
+    }
+
+    @Test
+    void scriptSeesItsOwnRecipient() throws Exception {
+        cluster.runManageSieve(
+                "fay",
+                "PUTSCRIPT \"a\" \"%s\""
+                        .formatted(FILE_INTO.replace(
+                                        "]; ",
+                                        ", \\\"envelope\\\"]; if envelope \\\"to\\\" \\\"fay+a@example.test\\\" { ")
+                                + " }"),
+                "SETACTIVE \"a\"");
+        // The second recipient adds no mailbox, so the index of the third differs from that of its key.
+        awaitTrace(
+                cluster.sendMessage(0, "gus+1@example.test, gus+2@example.test, fay+a@example.test, gus+3", "a"),
+                "Work");
     }
 
     private static void awaitTrace(String queueId, String folderName) throws Exception {

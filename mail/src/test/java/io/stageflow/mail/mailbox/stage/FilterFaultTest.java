@@ -14,12 +14,14 @@ import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.filter.FilterStage;
 import io.stageflow.mail.mailbox.Filters;
 import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.StoredMessages;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FilterCommand;
@@ -29,6 +31,7 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.OutboundMessage;
 import io.stageflow.mail.proto.SieveScript;
 import io.stageflow.mail.proto.StateQuery;
+import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.simulation.GraphSimulation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -70,6 +73,7 @@ class FilterFaultTest {
     private final Set<Long> acknowledgedIds = new TreeSet<>();
     private GraphSimulation<Envelope> cluster;
     private int sessionCount;
+    private boolean skipsLostBodies;
     private boolean isFirstBodyUnreadable;
     private long claimEpochSeconds;
 
@@ -120,6 +124,38 @@ class FilterFaultTest {
                         runQuery(mailbox, StateQuery.newBuilder().setFolderId(1).setState(true))
                                         .getReplayCount()
                                 > 0);
+    }
+
+    /** Node 0 has missed the last deliveries and results of its partitions when both other members lose their disks. */
+    @Test
+    void doubleLossFiltersEachSurvivingMessageOnce() {
+        startCluster(11);
+        cluster.scheduleClient(Duration.ofSeconds(1), node -> sendMessages(node, 20));
+        cluster.waitUntilIdle();
+        for (int index = 0; index < 30; index++) {
+            cluster.scheduleClient(Duration.ofSeconds(8), node -> sendMessages(node, 10));
+        }
+        cluster.getSimulation().advanceTime(Duration.ofSeconds(3));
+        cluster.getMachines().getNetwork().setNodeIsolated(0, true);
+        cluster.getSimulation().advanceTime(Duration.ofSeconds(4));
+        List.of(1, 2).forEach(nodeId -> cluster.getMachines().getMachine(nodeId).wipeStorage());
+        cluster.getMachines().getNetwork().clearFaults();
+        cluster.getMachines().startNodes();
+        cluster.waitUntilIdle();
+
+        // A message whose body was lost before its script ran is kept, so that `cluster list-lost` names it.
+        skipsLostBodies = true;
+        assertThat(FILTERED)
+                .anyMatch(mailbox ->
+                        runQuery(mailbox, StateQuery.newBuilder().setFolderId(1).setState(true))
+                                        .getReplayCount()
+                                > 0);
+        for (String mailbox : FILTERED) {
+            List<Long> filedIds = readIds(mailbox, "Work");
+            assertThat(filedIds).hasSizeGreaterThan(50).isEqualTo(selectKinds(filedIds, 1, 2));
+            assertThat(selectKinds(readIds(mailbox, "INBOX"), 2)).isEqualTo(selectKinds(filedIds, 2));
+            assertThat(claimRedirects(mailbox)).doesNotHaveDuplicates().containsAll(selectKinds(filedIds, 2));
+        }
     }
 
     /** The filter's own results must not wait for room in the queue that they drain. */
@@ -290,8 +326,8 @@ class FilterFaultTest {
             batch.forEach(uids::add);
             StateQuery.Builder query = StateQuery.newBuilder().setFolderId(folderId);
             query.getMessagesBuilder().addAllDeltas(uids.toDeltas());
-            runQuery(mailbox, query)
-                    .getMessagesList()
+            runQuery(mailbox, query).getMessagesList().stream()
+                    .filter(message -> !skipsLostBodies || !isLost(message))
                     .forEach(message -> ids.add(Long.parseLong(
                             message.getHeaderPrefix().toStringUtf8().replaceAll("\\D", ""))));
         });
@@ -303,6 +339,12 @@ class FilterFaultTest {
             lastIdsBySession.put(id / IDS_PER_SESSION, id);
         }
         return ids;
+    }
+
+    private boolean isLost(StoredMessage message) {
+        return cluster.runCall(node -> node.getBodyReader()
+                .openBody(StoredMessages.getBodyReference(message), Priority.ACCEPTED)
+                .handle((_, failure) -> failure != null && UnavailableException.isPermanentLoss(failure)));
     }
 
     /** Returns the ids of all queued redirects. They stay queued, and are due again at the next call. */
