@@ -154,3 +154,26 @@ cache reads 8%, with 16 files and 15 minutes of mail. The memtable insert and th
 
 The largest remaining item is that three replicas read a cold mailbox for each session. Followers that store the leader's writes would save up to two thirds of the
 commands' time, which is about a fifth of the total. That needs a leader that executes uncommitted entries.
+
+## Cold reads on 300 nodes
+
+In the bad day's profile, scans took 1.95% of a node's CPU and lookups 1.03%. A node makes few of either, so each meets cold caches: by the rates of sessions and checkpoints, a scan costs about 250 µs, of which 0.73 points create and destroy the iterator.
+
+| Change | Share of that profile that it addresses | Measured |
+|---|---|---|
+| One iterator serves consecutive scans, with `Refresh` and a mutable upper bound | 0.73% | Paired, one run, three windows: commands and queries 12.3, 11.8 and 14.4 µs against 13.8, 12.9 and 15.1, with equal checksums |
+| The check for uncounted deliveries reads up to 64, so that the command finds the range in the cache | 0.27% | Not timed |
+| An opening that needs no command looks for a stored result only if the lowest pending id allows one | 0.32% | Not timed |
+| A first login creates its list of known clients with one request instead of a query and a command | Four frames per session | Not timed. A known client still costs one query |
+
+A kept iterator retains the files of its last scan, so every flush and every 64th probe of the store closes it. Snapshots and nested scans create their own.
+The first test of that release failed for another reason: two files that do not overlap are only moved to the last level, so the value stayed.
+
+Rejected by the same profile, without building them:
+
+| Design | At most | Why not |
+|---|---|---|
+| A third member that only keeps the log | 1.1% | It gives up a copy of all folder state |
+| Direct writes for the Raft log | 0.3% | The device has no FUA, so the sync and the inode's write remain |
+| Sending frames past Netty's pipeline | 0.5% | Only without TLS, as a second path |
+| Heartbeats that wait for another frame | 0.5% | The wait would count as network delay, and shrink the margin before suspicion |

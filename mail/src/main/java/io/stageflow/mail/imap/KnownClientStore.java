@@ -7,7 +7,6 @@ import java.util.HexFormat;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -35,7 +34,9 @@ public final class KnownClientStore implements LoginThrottle.KnownClients {
         }
         updateExecutor.execute(() -> {
             try {
-                updateHashes(accountKey, hashes -> addHash(hashes, combinedKey));
+                registry.createOrUpdateNote(formatNoteName(accountKey), hashes -> addHash(hashes, combinedKey));
+            } catch (CompletionException _) {
+                // The registry is unavailable.
             } finally {
                 updatePermits.release();
             }
@@ -44,16 +45,20 @@ public final class KnownClientStore implements LoginThrottle.KnownClients {
 
     @Override
     public boolean containsClient(long accountKey, long clientKey) {
-        return containsHash(updateHashes(accountKey, hashes -> hashes), LoginLimits.combineKeys(accountKey, clientKey));
+        return containsHash(readHashes(accountKey), LoginLimits.combineKeys(accountKey, clientKey));
     }
 
     /** Returns no hash while the registry is unavailable. */
-    private ByteString updateHashes(long accountKey, UnaryOperator<ByteString> change) {
+    private ByteString readHashes(long accountKey) {
         try {
-            return registry.updateNote("clients:" + HexFormat.of().toHexDigits(accountKey), change);
+            return registry.updateNote(formatNoteName(accountKey), hashes -> hashes);
         } catch (CompletionException _) {
             return ByteString.EMPTY;
         }
+    }
+
+    private static String formatNoteName(long accountKey) {
+        return "clients:" + HexFormat.of().toHexDigits(accountKey);
     }
 
     /**

@@ -160,6 +160,11 @@ public final class AccountRegistry {
         return getRegister(NOTE_PREFIX + name).updateValue(change);
     }
 
+    /** As {@link #updateNote} with an idempotent {@code change}, but a new note takes one request instead of two. */
+    public void createOrUpdateNote(String name, UnaryOperator<ByteString> change) {
+        getRegister(NOTE_PREFIX + name).createOrUpdateValue(change);
+    }
+
     Register getRegister(String name) {
         return new Register(client, name, 0);
     }

@@ -25,22 +25,42 @@ record Register(KeyedClient client, String name, int index) {
 
     /** Applies {@code change} atomically and returns the new value. An unchanged value is not written. */
     ByteString updateValue(UnaryOperator<ByteString> change) {
-        ByteString value = readValue();
+        return updateValue(readValue(), change);
+    }
+
+    /**
+     * As {@link #updateValue}, but an empty register takes one request instead of two. {@code change} must be
+     * idempotent.
+     */
+    ByteString createOrUpdateValue(UnaryOperator<ByteString> change) {
+        byte[] creation = encodeUpdate(ByteString.EMPTY, change.apply(ByteString.EMPTY));
+        return updateValue(
+                ByteString.copyFrom(client.runQueryOrCommand(getKey(), RegistryStage.encodeIndex(index), creation)
+                        .join()),
+                change);
+    }
+
+    private ByteString updateValue(ByteString firstValue, UnaryOperator<ByteString> change) {
+        ByteString value = firstValue;
         while (true) {
             ByteString newValue = change.apply(value);
             if (!newValue.equals(value)) {
-                RegisterUpdate update = RegisterUpdate.newBuilder()
-                        .setIndex(index)
-                        .setExpectedValue(value)
-                        .setNewValue(newValue)
-                        .build();
-                value = ByteString.copyFrom(
-                        client.executeCommand(getKey(), update.toByteArray()).join());
+                value = ByteString.copyFrom(client.executeCommand(getKey(), encodeUpdate(value, newValue))
+                        .join());
             }
             if (newValue.equals(value)) {
                 return value;
             }
         }
+    }
+
+    private byte[] encodeUpdate(ByteString expectedValue, ByteString newValue) {
+        return RegisterUpdate.newBuilder()
+                .setIndex(index)
+                .setExpectedValue(expectedValue)
+                .setNewValue(newValue)
+                .build()
+                .toByteArray();
     }
 
     private String getKey() {

@@ -62,12 +62,15 @@ public record RegistryStage<I>(KeyedStage<I> mailboxStage) implements KeyedStage
         return runQuery(state, entryKey);
     }
 
-    /** The query for a register is its encoded index. */
+    /** The command that accompanies a register's query gives it its first value. */
     @Override
     public boolean needsCommand(KeyedView state, byte[] query) {
-        return !state.getKey().startsWith(KEY_PREFIX) && mailboxStage.needsCommand(state, query);
+        return state.getKey().startsWith(KEY_PREFIX)
+                ? runQuery(state, query).length == 0
+                : mailboxStage.needsCommand(state, query);
     }
 
+    /** The query for a register is its encoded index. */
     @Override
     public byte[] runQuery(KeyedView state, byte[] query) {
         if (state.getKey().startsWith(KEY_PREFIX) && Arrays.equals(query, encodeIndex(LOSS_GENERATION_INDEX))) {
