@@ -4,13 +4,15 @@ import io.stageflow.cluster.execution.proto.CreditLimit;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.control.admission.CreditController;
 import io.stageflow.core.scheduler.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,14 +39,31 @@ final class CreditGossip {
     /** A smaller change of a rate waits for the repetition. */
     private static final double SIGNIFICANT_CHANGE = 0.25;
 
+    private static final int MAX_LIFETIME_ERROR_MILLIS = 20;
+
     private static final class Entry {
         final CreditLimit limit;
         final long receivedNanos;
-        final Set<Integer> informedNodeIds = new HashSet<>();
+
+        /** A node has about eight partners. */
+        final IntSet informedNodeIds = new IntArraySet();
+
+        private CreditLimit currentLimit;
 
         Entry(CreditLimit limit, long receivedNanos) {
             this.limit = limit;
             this.receivedNanos = receivedNanos;
+            this.currentLimit = limit;
+        }
+
+        /** Returns the limit with its remaining time. The heartbeats of one round share it. */
+        CreditLimit getCurrentLimit(long nowNanos) {
+            int remainingMillis = (int) getRemainingMillis(nowNanos);
+            if (currentLimit.getRemainingMillis() - remainingMillis > MAX_LIFETIME_ERROR_MILLIS) {
+                currentLimit =
+                        limit.toBuilder().setRemainingMillis(remainingMillis).build();
+            }
+            return currentLimit;
         }
 
         long getRemainingMillis(long nowNanos) {
@@ -54,7 +73,7 @@ final class CreditGossip {
 
     private final EventLoop clock;
     private final RaftGroups groups;
-    private final Map<Integer, Entry> entriesByKey = new TreeMap<>();
+    private final Int2ObjectMap<Entry> entriesByKey = new Int2ObjectOpenHashMap<>();
 
     CreditGossip(EventLoop clock, RaftGroups groups) {
         this.groups = groups;
@@ -90,13 +109,16 @@ final class CreditGossip {
     }
 
     /** Removes the expired limits, and returns the rates of the limited partitions. */
-    Map<Integer, Double> listRates() {
+    Int2DoubleMap listRates() {
         long nowNanos = clock.getNanoTime();
         entriesByKey.values().removeIf(entry -> entry.getRemainingMillis(nowNanos) <= 0);
-        Map<Integer, Double> rates = new HashMap<>();
-        // In the order of the keys, a leader's limit follows its follower's.
-        entriesByKey.values().forEach(entry -> rates.put(entry.limit.getPartitionId(), (double) entry.limit.getRate()));
-        rates.values().removeIf(rate -> rate == CreditController.UNLIMITED);
+        Int2DoubleMap rates = new Int2DoubleOpenHashMap(entriesByKey.size());
+        for (Entry entry : entriesByKey.values()) {
+            int partitionId = entry.limit.getPartitionId();
+            if (isLimited(entry) && (entry.limit.getIsFromLeader() || findEntry(partitionId, true) == null)) {
+                rates.put(partitionId, entry.limit.getRate());
+            }
+        }
         return rates;
     }
 
@@ -106,17 +128,22 @@ final class CreditGossip {
             return List.of();
         }
         long nowNanos = clock.getNanoTime();
-        List<Entry> newEntries = entriesByKey.values().stream()
-                .filter(entry -> !entry.informedNodeIds.contains(partnerId) && entry.getRemainingMillis(nowNanos) > 0)
-                .sorted(Comparator.comparingDouble(entry -> entry.limit.getRate()))
-                .limit(MAX_LIMIT_COUNT_PER_HEARTBEAT)
-                .toList();
-        newEntries.forEach(entry -> entry.informedNodeIds.add(partnerId));
-        return newEntries.stream()
-                .map(entry -> entry.limit.toBuilder()
-                        .setRemainingMillis((int) entry.getRemainingMillis(nowNanos))
-                        .build())
-                .toList();
+        List<Entry> newEntries = new ArrayList<>();
+        for (Entry entry : entriesByKey.values()) {
+            if (!entry.informedNodeIds.contains(partnerId) && entry.getRemainingMillis(nowNanos) > 0) {
+                newEntries.add(entry);
+            }
+        }
+        if (newEntries.size() > MAX_LIMIT_COUNT_PER_HEARTBEAT) {
+            newEntries.sort(Comparator.comparingDouble(entry -> entry.limit.getRate()));
+            newEntries = newEntries.subList(0, MAX_LIMIT_COUNT_PER_HEARTBEAT);
+        }
+        List<CreditLimit> limits = new ArrayList<>(newEntries.size());
+        for (Entry entry : newEntries) {
+            entry.informedNodeIds.add(partnerId);
+            limits.add(entry.getCurrentLimit(nowNanos));
+        }
+        return limits;
     }
 
     void mergeLimit(int partnerId, CreditLimit limit) {

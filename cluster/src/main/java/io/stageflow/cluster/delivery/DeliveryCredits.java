@@ -11,12 +11,17 @@ import io.stageflow.control.admission.CreditController;
 import io.stageflow.control.peer.NodeCondition;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.scheduler.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /**
  * Bounds the undelivered work of each partition by what it is measured to apply. Owned by the event loop, except where
@@ -47,7 +52,7 @@ public final class DeliveryCredits {
     private final BitSet startedPartitionIds = new BitSet();
 
     /** The limited partitions. The map is replaced, never changed. */
-    private volatile Map<Integer, CreditBalance> balancesByPartitionId = Map.of();
+    private volatile Int2ObjectMap<CreditBalance> balancesByPartitionId = Int2ObjectMaps.emptyMap();
 
     private long writerCount;
     private long lastTickNanos;
@@ -78,7 +83,7 @@ public final class DeliveryCredits {
     }
 
     /** Returns the partitions whose rate is limited. Thread-safe. */
-    Set<Integer> listLimitedPartitions() {
+    IntSet listLimitedPartitions() {
         return balancesByPartitionId.keySet();
     }
 
@@ -101,9 +106,11 @@ public final class DeliveryCredits {
         environment.getLoadMonitor().idleness.recordActivity();
         // The partner's map may be newer.
         int partitionCount = membership.getMap().getPartitionCount();
-        limits.stream()
-                .filter(limit -> limit.getPartitionId() < partitionCount)
-                .forEach(limit -> gossip.mergeLimit(partnerId, limit));
+        for (CreditLimit limit : limits) {
+            if (limit.getPartitionId() < partitionCount) {
+                gossip.mergeLimit(partnerId, limit);
+            }
+        }
     }
 
     void endTick() {
@@ -123,13 +130,17 @@ public final class DeliveryCredits {
                 publishRate(groupId);
             }
         }
-        Map<Integer, CreditBalance> balances = new HashMap<>();
-        gossip.listRates().forEach((partitionId, rate) -> {
-            CreditBalance previous = balancesByPartitionId.get(partitionId);
+        updateBalances(nowNanos, gossip.listRates());
+    }
+
+    private void updateBalances(long nowNanos, Int2DoubleMap rates) {
+        Int2ObjectMap<CreditBalance> balances = new Int2ObjectOpenHashMap<>(rates.size());
+        for (Int2DoubleMap.Entry rate : Int2DoubleMaps.fastIterable(rates)) {
+            CreditBalance previous = balancesByPartitionId.get(rate.getIntKey());
             CreditBalance balance = previous != null ? previous : new CreditBalance(nowNanos, environment.getRandom());
-            balance.updateRate(nowNanos, rate / (double) writerCount);
-            balances.put(partitionId, balance);
-        });
+            balance.updateRate(nowNanos, rate.getDoubleValue() / (double) writerCount);
+            balances.put(rate.getIntKey(), balance);
+        }
         balancesByPartitionId = balances;
     }
 
