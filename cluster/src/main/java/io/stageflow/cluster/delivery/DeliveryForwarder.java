@@ -42,8 +42,9 @@ import java.util.function.Consumer;
  * leads its partition, and into one Raft operation per partition. A hop within one node costs nothing. Batches are
  * idempotent and a writer has one outstanding per partition, so no hop needs to keep order or durable state.
  *
- * <p>Only the writer's {@link DeliveryRouter} repeats a batch. A hop that fails reports that, and takes another path
- * the next time: another relay, or {@link RaftGroups#replicate}, which finds the leader.
+ * <p>Only the writer's {@link DeliveryRouter} repeats a batch, unless a relay learns of a new leader. A hop that fails
+ * reports that, and takes another path the next time: another relay, or {@link RaftGroups#replicate}, which finds the
+ * leader.
  */
 public final class DeliveryForwarder {
     /** The default node count per row of the grid. Below it, a relay costs more than the requests that it saves. */
@@ -147,8 +148,11 @@ public final class DeliveryForwarder {
      */
     void submitBatch(PendingBatch batch, int failureCount) {
         retryCount += failureCount > 0 ? 1 : 0;
-        int relayId =
-                grid.selectRelayId(channel.getLeaderId(batch.getPartitionId()), failureCount / 2 % 2, this::isAvoided);
+        // A writer among 1,000 uses a partition once a minute, so its hint is often outdated. One relay per row gets
+        // all of the partition's batches, and so knows its leader.
+        int partitionId = batch.getPartitionId();
+        int leaderId = hasRelays() ? groups.getPreferredLeaderId(partitionId) : channel.getLeaderId(partitionId);
+        int relayId = grid.selectRelayId(leaderId, failureCount / 2 % 2, this::isAvoided);
         if (relayId == environment.getNodeId()) {
             forwardToLeader(batch);
         } else {
@@ -183,10 +187,27 @@ public final class DeliveryForwarder {
             // The limit names the leader, and an operation of this node would bypass the leader's queue.
             leaderlessPartitionIds.clear(partitionId);
             leaderOutbox.addBatch(leaderId, batch);
-        } else if (leaderlessPartitionIds.get(partitionId) || isAvoided(leaderId)) {
+        } else if (leaderlessPartitionIds.get(partitionId) || isLeaderAvoided(leaderId)) {
             mergeBatch(batch);
         } else {
-            leaderOutbox.addBatch(leaderId, batch.withFailureListener(() -> markLeaderless(partitionId, leaderId)));
+            int term = groups.getLeaderTerm(partitionId);
+            leaderOutbox.addBatch(leaderId, batch.withFailureHandler(() -> handleLeaderFailure(batch, leaderId, term)));
+        }
+    }
+
+    /** With several rows, a leader has been this node's relay only as a substitute, and perhaps long ago. */
+    private boolean isLeaderAvoided(int leaderId) {
+        return hasRelays() ? membership.getPeerHealth().isAvoided(leaderId) : isAvoided(leaderId);
+    }
+
+    /** Each repetition needs a later term, so an overload causes none. */
+    private void handleLeaderFailure(PendingBatch batch, int leaderId, int term) {
+        int partitionId = batch.getPartitionId();
+        if (groups.getLeaderTerm(partitionId) > term && channel.getLeaderId(partitionId) != leaderId) {
+            forwardToLeader(batch.asOverdue());
+        } else {
+            markLeaderless(partitionId, leaderId);
+            batch.onOutcome().accept(BatchOutcome.BATCH_FAILED);
         }
     }
 

@@ -39,7 +39,7 @@ import java.util.stream.Stream;
  * Sends delivery records to partitions until they are applied. Owned by the event loop.
  *
  * <p>A request costs many times more than a record in it. All queues therefore flush together, once per round. This is
- * the only layer that repeats a delivery, and a retry that waits for the next round adds no request.
+ * the only layer that repeats a delivery after a timeout, and a retry that waits for the next round adds no request.
  */
 public final class DeliveryRouter {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);

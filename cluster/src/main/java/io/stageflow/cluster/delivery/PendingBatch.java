@@ -31,13 +31,19 @@ record PendingBatch(RoutedBatch batch, PushedRecords pushes, Consumer<BatchOutco
         return Math.max(batch.getDeliveryCount(), batch.getBatch().isEmpty() ? 0 : 1);
     }
 
-    /** Returns a copy that runs {@code listener} before it reports a failure. */
-    PendingBatch withFailureListener(Runnable listener) {
+    PendingBatch asOverdue() {
+        return new PendingBatch(
+                batch.toBuilder().setPace(RoutedBatch.Pace.OVERDUE).build(), pushes, onOutcome);
+    }
+
+    /** Returns a copy that runs {@code handler} instead of reporting a failure. */
+    PendingBatch withFailureHandler(Runnable handler) {
         return new PendingBatch(batch, pushes, outcome -> {
             if (outcome == BatchOutcome.BATCH_FAILED) {
-                listener.run();
+                handler.run();
+            } else {
+                onOutcome.accept(outcome);
             }
-            onOutcome.accept(outcome);
         });
     }
 }

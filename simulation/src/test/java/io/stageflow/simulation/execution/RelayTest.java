@@ -163,6 +163,21 @@ class RelayTest {
                 .isEqualTo(retryCount);
     }
 
+    @Test
+    void relaysFollowMovedLeadersWithoutARetryOfTheWriter() {
+        fixture.keys = () -> "key" + fixture.simulation.getRandom().nextInt(10_000);
+        fixture.runLoad(RATE, 1);
+        fixture.simulation.advanceTime(Duration.ofSeconds(1));
+        fixture.cluster.getNode(FAULTY_NODE_ID).getMembership().getPeerHealth().markStopping();
+        fixture.simulation.runUntil(() -> fixture.countLedGroups(FAULTY_NODE_ID) == 0, Duration.ofSeconds(5));
+        fixture.simulation.advanceTime(Duration.ofSeconds(1));
+
+        LoadFixture.Period period = fixture.runLoad(RATE, 2);
+
+        assertThat(fixture.sumMetric("delivery_hop_retries", _ -> true)).isZero();
+        assertThat(Collections.max(period.deliveryMillis)).isLessThan(400);
+    }
+
     private void useDefaultRound() {
         fixture.cluster
                 .listRunningNodes()
