@@ -301,3 +301,34 @@ first query after a transfer went to the former leader, which is often slow. Del
 A profile of `bin/simulate --scale 300` was compared with 25 runs at 12 nodes. It did not finish in 15 minutes with a heap of 5 GiB, so it
 shows only where to look: `Rpc`, `PeerDirectory`, `DeliveryRouter`, `HopChannel` and `PartitionQueue` had 2.7 to 4.7 times the samples,
 against 1.5 for the whole run, and none had more than 4% of them.
+
+## Moving leaders among 1,000 nodes
+
+1,000 quarter-core nodes of c5814c27 made 600 writes to peers a second at any load, against 330 among 40. Each submitted 61 Raft operations with deliveries a second, and only 31 requests to relays and leaders, where 46 were expected.
+So relays sent most batches as operations of their own. The cause was a set of failed substitutes that nothing emptied, filled while 40% of the cold nodes counted as slow. With several rows, that set no longer affects the hop to the leader.
+
+The same run moved 50 leaderships a second, so each partition's once in 80 s, while a writer used a partition once in 50 s. A writer's hint then selects a wrong column about twice as often as the preferred leader does.
+Each move also cost every row a failed batch, a lookup, an operation outside the leader's queue, and the writer's next round.
+
+100 simulated saturated nodes, of which five at a time have 250 ms of delay for 3 s. Per node and second, for 12 s after 36 s:
+
+| Cumulative | Operations | Retries of writers | Socket writes | Delivery: median; p99; maximum, s |
+|---|---|---|---|---|
+| [Hops that follow long rounds](linger.md#hops-that-follow-long-rounds) | 6.1 | 2.0 | 131 | 2.5; 4.5; 6.6 |
+| Substitutes are restored | 5.9 | 2.1 | 131 | 2.5; 4.5; 7.3 |
+| The column of the preferred leader, and a relay that follows a later term at once | 5.4 | 1.6 | 126 | 2.4; 4.5; 7.3 |
+| A batch that misses a hop's flush by under 300 ms takes its next regular one | **5.1** | 0.9 | **122** | 2.4; 3.9; 6.4 |
+| For comparison: the third row, with hops that flush twice per round | 6.3 | 0.7 | 127 | 2.1; 3.4; 4.7 |
+
+This short simulation does not accumulate substitutes, so the second row says nothing about that fix; `RelayTest` shows it. Long rounds at the hops cost 0.3 to 0.5 s of latency here.
+
+Four more costs grew with the cluster. Their shares are from the profile of those nodes' overload; the changes were not timed.
+
+| Cost | Share | Change |
+|---|---|---|
+| Gossip and balances of 30 to 80 limited partitions | 2.0% | Primitive maps, no sort below 64, and one message per limit and round |
+| The median latency of all peers, for each request | 1.1% | Once per flush |
+| 40 slow nodes in every heartbeat, as a protobuf map | 1.0% | A packed list, merged without allocation |
+| Reading all 1,333 copysets for a gauge or a node's partners | 0.4% | Remembered per map |
+
+Merging the partners' refused senders (1.7%) is unchanged.

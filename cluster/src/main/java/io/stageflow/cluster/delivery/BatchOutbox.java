@@ -52,7 +52,9 @@ final class BatchOutbox {
             }
             return urgentBatches;
         }
-        if (longRounds != null && longRounds.recordBatch(batch.getPace(), eventLoop.getNanoTime())) {
+        if (longRounds != null
+                && longRounds.recordBatch(batch.getPace(), eventLoop.getNanoTime())
+                && !longRounds.hasJustFlushed(eventLoop.getEpochMillis())) {
             if (longRoundBatches.isEmpty()) {
                 eventLoop.schedule(
                         longRounds.getDelayNanos(eventLoop.getEpochMillis()),

@@ -16,7 +16,7 @@ final class LongRoundSchedule {
     private static final long MAJORITY_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * PERIOD_MILLIS);
     private static final double SMOOTHING = 1.0 / 32;
 
-    /** A batch that misses its next hop's flush loses a long round, so this exceeds the delays of two busy nodes. */
+    /** Exceeds the usual delays of two busy nodes. */
     private static final long HOP_MILLIS = 250;
 
     private final long phaseMillis;
@@ -28,7 +28,7 @@ final class LongRoundSchedule {
         this.phaseMillis = hopIndex * HOP_MILLIS;
     }
 
-    /** Counts a batch, and returns whether it waits for {@link #getDelayNanos}. */
+    /** Counts a batch, and returns whether it may wait for {@link #getDelayNanos}. */
     boolean recordBatch(RoutedBatch.Pace pace, long nowNanos) {
         if (pace == RoutedBatch.Pace.OVERDUE) {
             return false;
@@ -45,6 +45,11 @@ final class LongRoundSchedule {
     /** Whether most recent batches came from saturated writers. */
     boolean hasMajority(long nowNanos) {
         return longRoundShare > 0.5 && nowNanos - lastLongRoundNanos <= MAJORITY_LIFETIME_NANOS;
+    }
+
+    /** A batch that has just missed the flush takes the hop's next regular one, instead of losing a long round. */
+    boolean hasJustFlushed(long epochMillis) {
+        return Math.floorMod(epochMillis - phaseMillis, PERIOD_MILLIS) < PERIOD_MILLIS / 4;
     }
 
     long getDelayNanos(long epochMillis) {
