@@ -10,7 +10,7 @@ that such a zone's nodes are down from the planner, so only a drain or a declare
 | Any failure domain whose nodes are all silent | A single node, or one machine among 300, must still be replaced. Hence at least two silent nodes, and a tenth of the cluster |
 | Protecting a zone only while all of it is silent | The first node to return would start the replacement of the rest. Hence more than half, and a new replacement delay afterwards |
 
-Only `ZoneOutagesTest` checks this; it has not run on real processes.
+On 12 quarter-core nodes at 120 messages/s, a zone with 747 MB was down 5 s longer than the delay, and nothing was copied (one run).
 
 ## A cold node's weight
 
@@ -67,3 +67,19 @@ The simulation does not show the miss, because its nodes have no compiler, and a
 
 In row 1, the warm survivors refused in bursts of a few seconds, during RocksDB compactions, which share the quota. The returning node refused most mail for the first 15 s after it was ready.
 Not tried: exercising SMTP and TLS before a node reports that it is ready, and passing a cold node's connections to a warm one.
+
+## Quarter cores with a measured peak
+
+`bench zone-outage --nodes 9 --pin --cgroup DIR --node-cores 0.25 --warm-up 120s --check-one-in 23` measured a peak of 1,170/s on a contended host, and failed. It was stopped 8 s after the crash phase, for lack of space, without a read-back.
+
+| Phase | Accepted | Observation |
+|---|---|---|
+| The first 5 s of the power loss | 100% | |
+| The zone is down | **92.5%** | 32 s with almost no refusal, then 8 s with up to 470/s. The cause is unknown |
+| One survivor is slow | 80% | The other nodes refused only for partitions that were behind |
+| The crash, until 30 s after the restart | 67% | |
+| The next 8 s | **87%** | In the last sample before, the restarted node refused 500 connections in 10 s, and the two other nodes that were read refused nothing |
+
+A quarter core needs three minutes for the 45 s of CPU time that warm a node, so it cannot pass within 30 s without a load balancer. The open question is still one-core nodes on separate machines.
+A real power loss would end that machine's generator and its history, so `zone-outage --cluster` runs on a further machine and follows a printed schedule of outside faults.
+Rehearsals with three nodes at 50 messages/s read back correctly. At such a rate, one connection that is refused during the crash counts its messages as refused for over a minute.
