@@ -168,3 +168,18 @@ The harness's probes hid this, probably because they share an address with the g
 
 A trial also counted a session when its login failed or had waited for 1 s, and then charged its handshake as four operations. In the model, a command waits 0, 0 and 1.2 s with logins of 0.7, 1.5 and 3 s, as without it,
 and half a core admits 80 such sessions per second, about twice the calculated present rate. It was not adopted, because no real storm has run with it, and it restores part of the dead time that made cold nodes collapse.
+
+### The trial in a real storm: adopted
+
+The bcrypt storm of 30 s on three cold half-core nodes, with the clients on the same three CPUs and data on tmpfs. Other users had addresses of their own, a separate process and a timeout of 12 s. The builds alternated, the trial first.
+
+| Two runs | Without | With the trial |
+|---|---|---|
+| **Other users that logged in, of 80** | 54; 56 | 77; 80 |
+| Their median time, s | 3.1; 1.5 | 0.9; 0.9 |
+| Requests refused by admission | 2,015; 2,510 | 208; 157 |
+| The storm's logins | 67; 76 | 36; 63 |
+| Mail accepted; its delivery p99, s | 97%, 98%; 2.8, 3.4 | 98%, 98%; 8.6, 3.8 |
+| Open sessions, p99 in s; timeouts | 0.20, 0.19; none | 0.26, 0.25; 2 in the first run |
+
+The storm's clients lose logins, probably to the additional handshakes, and other users gain more than that. The worse first run was not explained. The cold morning peak has only the one run above with this change, so LS1 stays open.

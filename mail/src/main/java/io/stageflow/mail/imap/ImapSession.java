@@ -53,7 +53,7 @@ final class ImapSession implements Runnable {
     private @Nullable SelectedFolder selected;
     private String selectedName = "";
     private @Nullable IOException selectionFailure;
-    private boolean hasLoggedIn;
+    private boolean isCounted;
     private boolean isLoggedOut;
 
     ImapSession(ImapContext context, ImapConnection connection) {
@@ -194,6 +194,13 @@ final class ImapSession implements Runnable {
         return true;
     }
 
+    private void countSession(boolean hasLoggedIn) {
+        if (!isCounted) {
+            isCounted = true;
+            connection.resources.admission.recordSession(hasLoggedIn);
+        }
+    }
+
     static String formatCompletion(String commandName, String responseCode) {
         return (responseCode.isEmpty() ? "" : "[" + responseCode + "] ") + commandName + " completed";
     }
@@ -222,10 +229,11 @@ final class ImapSession implements Runnable {
                 if (login != null) {
                     throw ImapException.createBad("The session is already authenticated");
                 }
-                login = new LoginCommand(context, connection).authenticateUser(name, reader);
-                if (!hasLoggedIn) {
-                    hasLoggedIn = true;
-                    connection.resources.admission.sessions.recordStart();
+                try {
+                    login = new LoginCommand(context, connection, () -> countSession(/* hasLoggedIn= */ false))
+                            .authenticateUser(name, reader);
+                } finally {
+                    countSession(login != null);
                 }
                 return "CAPABILITY " + listCapabilities();
             }

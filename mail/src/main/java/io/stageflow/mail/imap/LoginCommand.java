@@ -3,6 +3,7 @@ package io.stageflow.mail.imap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stageflow.control.admission.FairLifoQueue;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEvent;
@@ -27,9 +28,11 @@ final class LoginCommand {
     private final ImapContext context;
     private final ImapConnection connection;
     private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    private final Runnable onStandingQueue;
     private long startNanos;
 
-    LoginCommand(ImapContext context, ImapConnection connection) {
+    LoginCommand(ImapContext context, ImapConnection connection, Runnable onStandingQueue) {
+        this.onStandingQueue = onStandingQueue;
         this.context = context;
         this.connection = connection;
     }
@@ -86,6 +89,9 @@ final class LoginCommand {
             throw new CancellationException();
         }
         CompletableFuture<T> result = request.get();
+        if (!connection.awaitResult(result, startNanos, FairLifoQueue.BURST_WAIT)) {
+            onStandingQueue.run();
+        }
         if (!connection.awaitResult(result, startNanos, TIMEOUT)) {
             throw new CancellationException();
         }

@@ -116,7 +116,7 @@ final class ManageSieveSession implements Runnable {
                 if (login != null) {
                     throw ImapException.createNo("The session is already authenticated");
                 }
-                login = new LoginCommand(context, connection).authenticateUser(name, reader);
+                login = new LoginCommand(context, connection, () -> {}).authenticateUser(name, reader);
                 if (!hasLoggedIn) {
                     hasLoggedIn = true;
                     connection.resources.admission.sessions.recordStart();

@@ -27,6 +27,9 @@ final class ReaderAdmission {
 
     private static final int MIN_COMMANDS_PER_CORE_SECOND = 250;
 
+    /** A connection with its TLS handshake costs about as much CPU as this many operations. */
+    private static final int OPERATIONS_PER_HANDSHAKE = 4;
+
     final ReaderLoad load;
     final PacedQueue sessions;
     final PacedQueue commands;
@@ -53,6 +56,17 @@ final class ReaderAdmission {
                 nanoClock);
         registerMetrics("session", sessions, metrics);
         registerMetrics("command", commands, metrics);
+    }
+
+    /**
+     * Counts a session when its first login ends or waits in a standing queue. One that has not logged in may never
+     * send a command, so its handshake counts as work instead.
+     */
+    void recordSession(boolean hasLoggedIn) {
+        sessions.recordStart();
+        for (int count = 0; !hasLoggedIn && count < OPERATIONS_PER_HANDSHAKE; count++) {
+            load.recordOperation();
+        }
     }
 
     /** Commands that wait are work of admitted sessions that the load does not show yet. */

@@ -3,6 +3,7 @@ package io.stageflow.mail.imap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.stageflow.control.admission.FairLifoQueue;
 import io.stageflow.core.metrics.Metrics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -133,6 +134,25 @@ class ReaderAdmissionTest {
                 .isLessThan(500);
     }
 
+    /** The queue of passwords tells other users from such a storm, and that of sessions cannot. */
+    @Test
+    void loginsThatWaitForAHashAreAdmittedWithinTheShare() {
+        coreLimit = 0.5;
+        foreignDelayMillis = 50;
+        loginMillis = 60_000;
+        runLoad(150, 80, 25);
+        assertThat(sessionCount).isEqualTo(80 * MEASURED_SECONDS);
+    }
+
+    @Test
+    void loginsThatWaitForAHashAreRefusedBeyondTheShare() {
+        coreLimit = 0.5;
+        foreignDelayMillis = 50;
+        loginMillis = 60_000;
+        runLoad(150, 1000, 25);
+        assertThat(sessionCount).isBetween(80 * MEASURED_SECONDS, 200 * MEASURED_SECONDS);
+    }
+
     @Test
     void oneAddressLeavesHalfOfTheRateToOthers() {
         for (int index = 0; index < 10_000; index++) {
@@ -164,12 +184,7 @@ class ReaderAdmissionTest {
             for (long count = countArrivals(sessionRate); count > 0; count--) {
                 admitRequest(admission.sessions, () -> {
                     sessionCount++;
-                    if (loginMillis == 0) {
-                        admitSessionCommands();
-                    } else {
-                        var _ = timers.eventLoop()
-                                .schedule(this::admitSessionCommands, loginMillis, TimeUnit.MILLISECONDS);
-                    }
+                    startLogin();
                 });
             }
             for (long count = countArrivals(commandRate); count > 0; count--) {
@@ -178,8 +193,21 @@ class ReaderAdmissionTest {
         }
     }
 
+    private void startLogin() {
+        long waitMillis = Math.min(loginMillis, FairLifoQueue.BURST_WAIT.toMillis());
+        runAfter(waitMillis, () -> admission.recordSession(/* hasLoggedIn= */ waitMillis == loginMillis));
+        runAfter(loginMillis, this::admitSessionCommands);
+    }
+
+    private void runAfter(long delayMillis, Runnable work) {
+        if (delayMillis == 0) {
+            work.run();
+        } else {
+            var _ = timers.eventLoop().schedule(work, delayMillis, TimeUnit.MILLISECONDS);
+        }
+    }
+
     private void admitSessionCommands() {
-        admission.sessions.recordStart();
         for (int index = 0; index < COMMANDS_PER_SESSION; index++) {
             admitRequest(admission.commands, this::runCommand);
         }
