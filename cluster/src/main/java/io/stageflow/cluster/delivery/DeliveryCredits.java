@@ -16,7 +16,6 @@ import it.unimi.dsi.fastutil.ints.Int2DoubleMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +82,7 @@ public final class DeliveryCredits {
     }
 
     /** Returns the partitions whose rate is limited. Thread-safe. */
-    IntSet listLimitedPartitions() {
+    Set<Integer> listLimitedPartitions() {
         return balancesByPartitionId.keySet();
     }
 
