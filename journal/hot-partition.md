@@ -32,6 +32,7 @@ The time table's 464,792 items were no backlog. Until its first poll, a new lead
 | **The IMAP node names its unindexed messages, and the leader searches their summaries** | Chosen. One more round trip replaces the reads. The evaluation is the index's own code, over another `MessageSet` |
 | Ask one member, and the others if there is a gap | Not built. The newest mail is nearly always a gap, so each search would take two rounds |
 | **One holder evaluates, and the others report their coverage** | Chosen. They evaluate only what they alone cover, or everything after five round trips. A hash of the query selects the holder, so their caches do not overlap |
+| The same for every mailbox | Built first, and limited to those whose queries take 5 ms. After any stand-in, each member lacks some results, so most searches would take a second round trip to save 0.4 ms. Searches are over 1% of the commands, and so decide IMAP's p99 |
 | Trigram signatures instead of the column scan | Not built. By estimate 45 ms would become 14, for 32 bytes of heap per message: 10 MB for this mailbox, and a cache of 3 MB |
 | **Beyond 15% of a node's CPU, a mailbox's queries run at low priority** | Chosen. It bounds the first cost at any size. On 300 nodes that mailbox should need about 8% |
 | Members refuse SMTP | Not needed: admission had already cut them to a third of the others' rate |
@@ -71,8 +72,6 @@ On 300 nodes, half of the leaders lost under 4% of their summaries and the other
 
 Wrong guesses on the way: the smaller heap, the summaries' retention, and slow relays, whose columns showed no pattern.
 
-RELAYRUN
-
 ## CPU
 
 Shares of the overload on 300 nodes before these changes, and what each should save there. No cluster of that size has measured them yet.
@@ -80,12 +79,14 @@ Shares of the overload on 300 nodes before these changes, and what each should s
 | Change | Share | Expected | Evidence |
 |---|---|---|---|
 | Searches use summaries | 2.2% inverting, and about half of 3.5% for body reads | All | Above |
-| One holder evaluates | 0.9% | Half | `MemberQueryTest` counts the evaluations |
+| One holder evaluates | 0.9% | A quarter, all on the busiest members | `MemberQueryTest` counts the evaluations |
 | Fewer summaries are lost | 0.8% analysis, and the other reads | Most | 8% of the deliveries had none: leader changes, relays, and 0.7% scored elsewhere (5% at the peak, 14% in the recovery) |
 | Scrubbing takes steps of 4 batches instead of 32 in an overload | 0.8% | 0.7% | Its pause was already at its bound of 5 s |
 | The leader's poll names the outputs that are not retractions | 1.4% of the recovery | Most | A spare with a few results read every output. `DeferredRunnerTest` counts the reads |
-| Usual dates are parsed without regular expressions | 0.5% | Most | MICRO1 |
-| A range prefetches its terms before it writes them | 1.4% | Half | MICRO2 |
+| Usual dates are parsed without regular expressions | 0.5% | Most | Scoring went from 98 to 90, 81 to 78 and 102 to 92 µs for `inbound`, and from 54 to 53 for the `corpus`. The first is more than dates can explain |
+| A range prefetches its terms before it writes them | 1.4% | Half | Writing a range went from 18.8 to 16.5, 14.6 to 15.0 and 18.6 to 16.8 µs, and stayed at 7.9 for the `corpus` |
+
+The last two rows alternate both builds in one JVM on the shared Xeon, and evict its second-level cache between groups of eight messages. Verdicts and ranges were identical. With less eviction, neither showed a gain.
 
 Tried without a gain:
 

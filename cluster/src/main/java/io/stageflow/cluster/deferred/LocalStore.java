@@ -260,7 +260,7 @@ final class LocalStore {
         int partitionId = request.getTarget().getPartitionId();
         long generation = Math.max(0, context.outputs().getLossGeneration(partitionId));
         StoreSession session = requireGeneration(context.createTarget(partitionId, generation));
-        if (request.getIsCoverageOnly()) {
+        if (request.getIsAnswerOptional() && queries.isExpensive(request.getKey())) {
             return CompletableFuture.completedFuture(Packet.of(ResultQueryResponse.newBuilder()
                     .addAllCoverage(session.coverage
                             .getOrDefault(partitionId, new SequenceSet())

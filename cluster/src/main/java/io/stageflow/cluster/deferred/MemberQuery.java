@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One query to the members of a partition. Owned by the event loop.
  *
- * <p>One holder evaluates it, and the other members report their coverage. They evaluate only what that answer lacks,
- * or all if it is late. Any two members cover everything that has two copies, so the third is awaited only briefly,
- * unless the answers leave a gap that is too large for the caller to compute quickly. A slow member is asked only if
- * another is late.
+ * <p>One holder evaluates it. The other members do so too if that is cheap, which saves a round trip. Otherwise they
+ * report their coverage, and then evaluate what the first answer lacks, or all if it is late. Any two members cover
+ * everything that has two copies, so the third is awaited only briefly, unless the answers leave a gap that is too
+ * large for the caller to compute quickly. A slow member is asked only if another is late.
  */
 final class MemberQuery {
     static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -47,6 +47,7 @@ final class MemberQuery {
 
         boolean isCalling;
         boolean isEvaluating;
+        boolean hasReported;
         boolean hasAnswered;
 
         /** What it could answer. Null before its report, and from the start of its evaluation. */
@@ -127,7 +128,7 @@ final class MemberQuery {
                 ? request.toBuilder()
                         .addAllAnsweredSequences(answered.toDeltas())
                         .build()
-                : request.toBuilder().setIsCoverageOnly(true).build();
+                : request.toBuilder().setIsAnswerOptional(true).build();
         Futures.handleResult(
                 context.environment(),
                 context.rpc().call(member.nodeId, DeferredMethods.QUERY_RESULTS, Packet.of(call), TIMEOUT),
@@ -146,6 +147,7 @@ final class MemberQuery {
     private void recordReply(Member member, Packet<ResultQueryResponse> reply) {
         SequenceSet coverage = SequenceSet.fromDeltas(reply.message().getCoverageList());
         if (reply.attachments().isEmpty()) {
+            member.hasReported = true;
             member.coverage = coverage;
         } else {
             member.hasAnswered = true;
@@ -192,7 +194,9 @@ final class MemberQuery {
                 .count();
         if (pendingCount == 0) {
             completeQuery();
-        } else if (pendingCount == 1 && countFinishedMembers() >= 2 && (isLate || !isAnyEvaluating())) {
+        } else if (pendingCount == 1
+                && countFinishedMembers() >= 2
+                && (isLate || members.stream().noneMatch(member -> member.isEvaluating && member.hasReported))) {
             long gapCount =
                     Math.min(SequenceSets.countSequences(uncovered), TIMEOUT.toNanos() / GRACE_NANOS_PER_SEQUENCE);
             scheduleTask(

@@ -27,6 +27,11 @@ final class QueryExecutor {
     /** A key may use its share of this time at once. */
     private static final long BURST_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** A key is expensive for {@code EXPENSIVE_KEY_NANOS} after a query that took this much CPU time. */
+    private static final long MIN_EXPENSIVE_CPU_NANOS = Duration.ofMillis(5).toNanos();
+
+    private static final long EXPENSIVE_KEY_NANOS = Duration.ofSeconds(30).toNanos();
+
     private record Evaluation(Packet<ResultQueryResponse> response, long cpuNanos) {}
 
     private final DeferredContext context;
@@ -37,6 +42,7 @@ final class QueryExecutor {
     /** By key, the time at which its share has paid for its queries. Earlier times are removed. */
     private final Map<String, Long> paidNanosByKey = new HashMap<>();
 
+    private final Map<String, Long> expensiveEndNanosByKey = new HashMap<>();
     private int pendingCount;
     private long excessCount;
 
@@ -58,6 +64,11 @@ final class QueryExecutor {
 
     void onTick() {
         paidNanosByKey.values().removeIf(paidNanos -> paidNanos - context.getNanoTime() < 0);
+        expensiveEndNanosByKey.values().removeIf(endNanos -> endNanos - context.getNanoTime() < 0);
+    }
+
+    boolean isExpensive(String key) {
+        return expensiveEndNanosByKey.containsKey(key);
     }
 
     /** Runs {@code query}, whose cost the request bounds, at the priority of clients. */
@@ -68,17 +79,20 @@ final class QueryExecutor {
     CompletableFuture<Packet<ResultQueryResponse>> submitQuery(
             String key, long lossGeneration, Callable<DeferredStore.Answer> query) {
         long nowNanos = context.getNanoTime();
-        if (paidNanosByKey.getOrDefault(key, nowNanos) - nowNanos > BURST_NANOS) {
-            excessCount++;
-            return evaluateQuery(excessExecutor, lossGeneration, query).thenApply(Evaluation::response);
-        }
-        return evaluateQuery(executor, lossGeneration, query).thenApply(evaluation -> {
-            double keyCores = MAX_KEY_CPU_SHARE * context.getAvailableCores();
-            paidNanosByKey.put(
-                    key,
-                    paidNanosByKey.getOrDefault(key, nowNanos) + (long) ((double) evaluation.cpuNanos() / keyCores));
-            return evaluation.response();
-        });
+        boolean isExcess = paidNanosByKey.getOrDefault(key, nowNanos) - nowNanos > BURST_NANOS;
+        excessCount += isExcess ? 1 : 0;
+        return evaluateQuery(isExcess ? excessExecutor : executor, lossGeneration, query)
+                .thenApply(evaluation -> {
+                    if (evaluation.cpuNanos() >= MIN_EXPENSIVE_CPU_NANOS) {
+                        expensiveEndNanosByKey.put(key, nowNanos + EXPENSIVE_KEY_NANOS);
+                    }
+                    if (!isExcess) {
+                        double paymentNanos =
+                                (double) evaluation.cpuNanos() / (MAX_KEY_CPU_SHARE * context.getAvailableCores());
+                        paidNanosByKey.put(key, paidNanosByKey.getOrDefault(key, nowNanos) + (long) paymentNanos);
+                    }
+                    return evaluation.response();
+                });
     }
 
     private CompletableFuture<Evaluation> evaluateQuery(

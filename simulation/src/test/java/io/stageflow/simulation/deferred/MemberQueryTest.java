@@ -46,7 +46,7 @@ class MemberQueryTest {
     }
 
     @Test
-    void oneMemberEvaluatesAQueryThatItsResultsAnswer() {
+    void oneMemberEvaluatesAnExpensiveQueryThatItsResultsAnswer() {
         fixture.emitOutputs(100, 1);
         fixture.awaitTwoCopies(Duration.ofSeconds(30));
         fixture.lastSequence++;
@@ -58,13 +58,19 @@ class MemberQueryTest {
     }
 
     @Test
+    void cheapQueryTakesOneRoundTripAlthoughEachMemberLacksResults() {
+        spreadResults();
+        fixture.cluster.getNetwork().setNodeDelay(2, Duration.ofMillis(2));
+        long startNanos = fixture.simulation.getNanoTime();
+
+        assertThat(fixture.findQueryGaps(2)).isEmpty();
+        assertThat(Duration.ofNanos(fixture.simulation.getNanoTime() - startNanos))
+                .isLessThan(Duration.ofMillis(7));
+    }
+
+    @Test
     void secondMemberEvaluatesWhatTheFirstLacks() {
-        for (int nodeId : List.of(0, 1, 2)) {
-            fixture.fullDiskNodeId = nodeId;
-            fixture.simulation.advanceTime(Duration.ofSeconds(7));
-            fixture.emitOutputs(100, 1);
-            fixture.simulation.advanceTime(Duration.ofSeconds(5));
-        }
+        spreadResults();
         AtomicInteger queryCount = countEvaluations();
 
         assertThat(fixture.findQueryGaps(2)).isEmpty();
@@ -94,9 +100,28 @@ class MemberQueryTest {
         }
     }
 
+    /** Leaves each member without a third of the results. */
+    private void spreadResults() {
+        for (int nodeId : List.of(0, 1, 2)) {
+            fixture.fullDiskNodeId = nodeId;
+            fixture.simulation.advanceTime(Duration.ofSeconds(7));
+            fixture.emitOutputs(100, 1);
+            fixture.simulation.advanceTime(Duration.ofSeconds(5));
+        }
+    }
+
+    /** Makes the key expensive, and counts the evaluations after each member has found that out. */
     private AtomicInteger countEvaluations() {
         AtomicInteger queryCount = new AtomicInteger();
-        fixture.stores.values().forEach(store -> store.onQuery = queryCount::incrementAndGet);
+        fixture.stores.forEach((nodeId, store) -> store.onQuery = () -> {
+            queryCount.incrementAndGet();
+            SimulatedProcess.consumeCpu(
+                    fixture.cluster.getMachine(nodeId).getProcess(),
+                    Duration.ofMillis(10).toNanos());
+        });
+        fixture.findQueryGaps(2);
+        fixture.simulation.advanceTime(Duration.ofSeconds(1));
+        queryCount.set(0);
         return queryCount;
     }
 
