@@ -45,12 +45,14 @@ Nothing is evicted unless most nodes reach the store. `file:///` on each node's 
 
 - Seed 38: a takeover's copy on a node outside the stream's copysets stayed for ever. Such a node must not adopt an open stream, since it would never see it close. It now keeps only the set, in memory.
 - A page of the index that was cached during a restore said "erased" for a record that the cluster had stored again. A cached erasure from a listed index is now read again.
+- Found by reading: after two members are lost, a reader can meet neither the evicted set nor the row, and called the record lost. It now lists the block first.
+- Found by reading: `--accept-loss` for a missing index also deleted an earlier one that an operator had restored. It now keeps that one's records.
 - Seeds took 60 s of simulated time longer, because cached pages kept erased keys for a minute. That also broke a short erasure period, so the age is now a sixth of it at most.
 - Evicted index entries are RocksDB tombstones in long runs, and every seek to the start of a pair stepped over them: 1% of all CPU with 30 s of mail, and quadratic with a week.
   Seeks now first ask the table of block digests, which has 16,384 times fewer entries.
 - Compaction at half dead would copy records that are evicted minutes later. With an archive it waits for 94%, unless space is short. The gain was not measured.
 
-Three planted bugs are found among the 18 seeds below 100 that archive: eviction before the commit (6), orphan chunks without the indexes (2), and releases only to the nodes (9).
+Three planted bugs are found among the 18 seeds below 100 that archive: eviction before the commit (7), orphan chunks without the indexes (3), and releases only to the nodes (9).
 
 ## Measurements
 
@@ -82,6 +84,11 @@ The peak with and without an archive was not compared. **One request per 1,000 m
 and a block took 16 s to fill but waits only a quarter of the age. A full block takes ten requests, or 0.6 per 1,000.
 
 
+
+One `FETCH` of 1,000 evicted messages of 20 kB took 1.5 and 1.7 s through a proxy that delayed each request by 30 ms, with 1.01 reads per message. One at a time would take 30 s.
+
+Four nodes at 100 messages/s with `archive.after = 4s` passed the history check with 14,577 deliveries. Two were killed, one lost its log, state and index, and MinIO was paused for 25 s and then killed.
+In the end no node had a body, and `list-lost` listed nothing. `archive status` showed that pause only as a delay, since a request fails after 40 s.
 
 ## At 40 PB
 

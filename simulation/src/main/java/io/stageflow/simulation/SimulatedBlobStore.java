@@ -71,6 +71,11 @@ public final class SimulatedBlobStore implements BlobStore {
         return contents;
     }
 
+    /** Adds an object from an operator's backup. */
+    public void restoreBlob(String name, byte[] content) {
+        blobs.put(name, new Blob(content, 0));
+    }
+
     /** Loses an object. */
     public void removeBlob(String name) {
         blobs.remove(name);

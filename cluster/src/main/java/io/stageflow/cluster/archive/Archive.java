@@ -111,8 +111,8 @@ public final class Archive implements RecordArchive {
     }
 
     @Override
-    public CompletableFuture<ReadResult> readRecord(MessageId messageId, boolean isEvicted) {
-        return reader.readRecord(messageId, isEvicted);
+    public CompletableFuture<ReadResult> readRecord(MessageId messageId, NodeAnswer answer) {
+        return reader.readRecord(messageId, answer);
     }
 
     @Override
@@ -124,8 +124,12 @@ public final class Archive implements RecordArchive {
                     if (row.value().getIndexName().isEmpty() && !hasEvicted) {
                         return summarizeBlock(block, row.value(), new BlockIndex(block));
                     }
-                    BlockObjects objects =
-                            new BlockObjects(context.objects(), block, row.value(), /* isOnNodes= */ _ -> false);
+                    BlockObjects objects = new BlockObjects(
+                            context.objects(),
+                            block,
+                            row.value(),
+                            /* isOnNodes= */ _ -> false,
+                            /* salvagesIndex= */ false);
                     if (objects.getIndexDamage().isPresent()) {
                         throw objects.getIndexDamage().get();
                     }

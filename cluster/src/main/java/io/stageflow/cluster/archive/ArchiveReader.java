@@ -10,6 +10,7 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.ReadResult;
+import io.stageflow.cluster.log.RecordArchive;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Priority;
@@ -100,13 +101,13 @@ final class ArchiveReader {
     }
 
     /** See {@link RecordArchive#readRecord}. */
-    CompletableFuture<ReadResult> readRecord(MessageId messageId, boolean isEvicted) {
+    CompletableFuture<ReadResult> readRecord(MessageId messageId, RecordArchive.NodeAnswer answer) {
         if (outstandingCount == MAX_OUTSTANDING_READ_COUNT) {
             return CompletableFuture.failedFuture(
                     new UnavailableException("the archive has outstandingCount=" + outstandingCount + " reads"));
         }
         outstandingCount++;
-        return readRecord(messageId, isEvicted, PageSource.CACHE)
+        return readRecord(messageId, answer, PageSource.CACHE)
                 // Another store than the cluster's lacks objects that are intact.
                 .thenCompose(result -> result == ReadResult.Absence.UNREADABLE
                         ? ownership.verifyStore().thenApply(_ -> result)
@@ -119,7 +120,8 @@ final class ArchiveReader {
                 .whenComplete((_, _) -> outstandingCount--);
     }
 
-    private CompletableFuture<ReadResult> readRecord(MessageId messageId, boolean isEvicted, PageSource source) {
+    private CompletableFuture<ReadResult> readRecord(
+            MessageId messageId, RecordArchive.NodeAnswer answer, PageSource source) {
         BlockId block = BlockId.fromMessageId(messageId);
         int slotIndex = (int) (messageId.sequence() - block.getStartSequence());
         PageId pageId = new PageId(block, slotIndex - slotIndex % PAGE_SLOT_COUNT);
@@ -137,31 +139,40 @@ final class ArchiveReader {
                     }
                     pages.remove(pageId, used);
                     if (shared != null) {
-                        return readRecord(messageId, isEvicted, PageSource.CATALOG);
+                        return readRecord(messageId, answer, PageSource.CATALOG);
                     }
                     BlockRow row = used.page().resultNow().row();
                     if (row != null) {
-                        return isEvicted
-                                        && !SequenceSet.fromDeltas(row.getAbandonedDeltasList())
-                                                .contains(messageId.sequence())
-                                ? readRecord(messageId, isEvicted, PageSource.LISTING)
-                                : CompletableFuture.completedFuture(result);
+                        if (answer == RecordArchive.NodeAnswer.UNKNOWN
+                                || SequenceSet.fromDeltas(row.getAbandonedDeltasList())
+                                        .contains(messageId.sequence())) {
+                            return CompletableFuture.completedFuture(result);
+                        }
+                        return readRecord(messageId, answer, PageSource.LISTING)
+                                .thenApply(listed ->
+                                        answer == RecordArchive.NodeAnswer.EVICTED ? requirePresence(listed) : listed);
                     }
                     return source == PageSource.LISTING
-                            ? CompletableFuture.completedFuture(ReadResult.Absence.UNREADABLE)
+                            ? CompletableFuture.completedFuture(result)
                             : CompletableFuture.failedFuture(new UnavailableException("no node returns messageId="
                                     + messageId + ", and the archive's catalog does not answer"));
                 })
                 .exceptionallyCompose(failure -> {
                     pages.remove(pageId, used);
                     Throwable cause = Futures.unwrapFailure(failure);
-                    return cause instanceof DamagedObjectException && source != PageSource.LISTING
-                            ? readRecord(
-                                    messageId,
-                                    isEvicted,
-                                    source == PageSource.CACHE ? PageSource.CATALOG : PageSource.LISTING)
-                            : convertFailure(messageId, cause);
+                    if (!(cause instanceof DamagedObjectException) || source == PageSource.LISTING) {
+                        return convertFailure(messageId, cause);
+                    }
+                    return source == PageSource.CACHE
+                            ? readRecord(messageId, answer, PageSource.CATALOG)
+                            : readRecord(messageId, answer, PageSource.LISTING)
+                                    .thenApply(ArchiveReader::requirePresence);
                 });
+    }
+
+    /** For a record that some index has had. */
+    private static ReadResult requirePresence(ReadResult result) {
+        return result == ReadResult.Absence.MISSING ? ReadResult.Absence.UNREADABLE : result;
     }
 
     private CompletableFuture<ReadResult> convertFailure(MessageId messageId, Throwable cause) {

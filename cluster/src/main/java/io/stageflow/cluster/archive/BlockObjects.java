@@ -39,9 +39,11 @@ final class BlockObjects {
 
     /**
      * Reads the index of {@code row}, and merges the later ones into it. Those were uploaded by a node that did not
-     * commit them, or the catalog has lost their commits. See {@link BlockIndex#mergeIndex} for {@code isOnNodes}.
+     * commit them, or the catalog has lost their commits. See {@link BlockIndex#mergeIndex} for {@code isOnNodes}. With
+     * {@code salvagesIndex}, earlier indexes replace what they can of an unusable one.
      */
-    BlockObjects(ArchiveObjects objects, BlockId block, BlockRow row, LongPredicate isOnNodes) throws IOException {
+    BlockObjects(ArchiveObjects objects, BlockId block, BlockRow row, LongPredicate isOnNodes, boolean salvagesIndex)
+            throws IOException {
         this.objects = objects;
         this.block = block;
         this.row = row;
@@ -62,7 +64,8 @@ final class BlockObjects {
                 pack -> lacksRowIndex || pack.generation() > row.getGeneration() || rowPacks.contains(pack);
         List<BlockIndex> laterIndexes = new ArrayList<>();
         for (ObjectName name : listedNames) {
-            if (name instanceof ObjectName.Index later && later.generation() > row.getGeneration()) {
+            if (name instanceof ObjectName.Index later
+                    && (later.generation() > row.getGeneration() || (salvagesIndex && lacksRowIndex))) {
                 readLaterIndex(later).ifPresent(laterIndexes::add);
             }
         }

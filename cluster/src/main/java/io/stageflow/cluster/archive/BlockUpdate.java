@@ -90,7 +90,8 @@ final class BlockUpdate {
                                                 context.objects(),
                                                 block,
                                                 row.value(),
-                                                listSequencesOnNodes(listing)::contains)))
+                                                listSequencesOnNodes(listing)::contains,
+                                                acceptsLoss())))
                                 .thenCompose(objects -> objects.isEmpty()
                                         ? CompletableFuture.completedFuture(
                                                 createOutcome(listing, /* isComplete= */ true, List.of()))
@@ -114,6 +115,10 @@ final class BlockUpdate {
                         .equals(List.of(indexName.get()));
     }
 
+    private boolean acceptsLoss() {
+        return repair != null && repair.acceptsLoss();
+    }
+
     private static SequenceSet listSequencesOnNodes(CopyLister.Listing listing) {
         SequenceSet sequences = new SequenceSet();
         listing.records().stream()
@@ -124,7 +129,7 @@ final class BlockUpdate {
 
     private CompletableFuture<Outcome> updateBlock(
             Catalog.Row<BlockRow> row, BlockObjects objects, CopyLister.Listing listing) {
-        boolean acceptsLoss = repair != null && repair.acceptsLoss();
+        boolean acceptsLoss = acceptsLoss();
         abandoned = SequenceSet.fromDeltas(row.value().getAbandonedDeltasList());
         Optional<DamagedObjectException> damage = objects.getIndexDamage();
         // The nodes witness what was committed. An index without it comes from an outdated row or listing, and its

@@ -8,6 +8,15 @@ import java.util.concurrent.CompletableFuture;
 
 /** A second tier that holds old records by message id, whatever their pair. Owned by the event loop. */
 public interface RecordArchive {
+    /** What the nodes have said about a record that they did not return. */
+    enum NodeAnswer {
+        UNKNOWN,
+        /** They have no copy, so a catalog that has lost commits must not decide alone. */
+        ABSENT,
+        /** It was archived, so a catalog without it is outdated. */
+        EVICTED
+    }
+
     /** What the archive knows of a stored record without reading it. The header has only keys and chunks. */
     record Summary(boolean hasInput, RecordHeader header, RecordReleases releases) {}
 
@@ -30,10 +39,8 @@ public interface RecordArchive {
      * Returns the record, {@code MISSING} if it was not archived or was given up, {@code RECLAIMED} if it was erased,
      * or {@code UNREADABLE} if its objects are missing or damaged. Fails with
      * {@link io.stageflow.core.graph.UnavailableException} while the archive does not answer.
-     *
-     * @param isEvicted whether the record is known to have been archived, so that a catalog without it is outdated
      */
-    CompletableFuture<ReadResult> readRecord(MessageId messageId, boolean isEvicted);
+    CompletableFuture<ReadResult> readRecord(MessageId messageId, NodeAnswer answer);
 
     /** Reads the index of the block that contains {@code messageId}. {@code hasEvicted} concerns any of its records. */
     CompletableFuture<Block> readBlock(MessageId messageId, boolean hasEvicted);

@@ -148,7 +148,8 @@ final class RestartDuringOutage {
         RecordLocation location = RecordLocation.decode(
                 operation.referencesByKey.values().iterator().next().encoded());
         BooleanSupplier mustHaveCopy = () -> operation.releasingKeys.isEmpty()
-                && !client.node.getLog().isEvicted(location.messageId())
+                && cluster.machines.listRunningNodes().stream()
+                        .noneMatch(other -> other.node.getLog().isEvicted(location.messageId()))
                 && client.node.isCopysetComplete(location.copysetId())
                 && location.listNodeIds(client.node.getMembership().getMap()).contains(restarted.getNodeId());
         if (location.isKnownTo(client.node.getMembership().getMap()) && mustHaveCopy.getAsBoolean()) {

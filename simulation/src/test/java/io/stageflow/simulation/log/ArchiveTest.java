@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.archive.Archive;
 import io.stageflow.cluster.archive.format.BlockId;
+import io.stageflow.cluster.archive.proto.BlockRow;
 import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.keyed.proto.CatalogRow;
@@ -392,6 +393,19 @@ class ArchiveTest extends ArchiveFixture {
         assertThat(store.decryptRecords()).containsOnlyKeys(listMessageIds(elements.subList(1, 2)));
         assertThat(listMarkers()).isNotEmpty().doesNotContain(originalMarker);
         assertThat(cluster.machines.sumMetric("archive_failing")).isZero();
+    }
+
+    @Test
+    void callsNoRecordLostThatOnlyAListingFinds() {
+        List<Element> elements = sendRequests("a", 1, 1000);
+        awaitArchived(elements);
+        destroyNodeCopies();
+
+        rollBackRow(
+                BlockId.fromMessageId(listMessageIds(elements).getFirst()).getPath(),
+                BlockRow.newBuilder().setGeneration(1).build().toByteString());
+
+        cluster.assertReadable(elements);
     }
 
     @Test

@@ -17,6 +17,7 @@ import io.stageflow.simulation.log.ReferenceStage.Element;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -298,6 +299,24 @@ class EvictionTest extends ArchiveFixture {
                 .containsExactly(new Archive.Verification(1, 2, 2, 0, List.of()));
 
         cluster.assertReadable(elements.subList(1, 3));
+    }
+
+    @Test
+    void keepsTheRecordsOfAnEarlierIndexWhenTheLossOfTheCurrentOneIsAccepted() {
+        List<Element> earlier = sendRequests("a", 2, 1000);
+        awaitEvicted(earlier);
+        String earlierName = listObjects(".index").getFirst();
+        byte[] earlierIndex = Objects.requireNonNull(store.getContents().get(earlierName));
+        List<Element> later = sendRequests("b", 1, 1000);
+        awaitEvicted(later);
+        listObjects(".index").forEach(store::removeBlob);
+        store.restoreBlob(earlierName, earlierIndex);
+
+        assertThat(verifyArchive(Archive.Repair.ACCEPT_LOSS).getFirst().problems())
+                .isEmpty();
+
+        cluster.assertReadable(earlier);
+        assertThat(findReadFailure(later.getFirst())).isInstanceOf(RecordLostException.class);
     }
 
     @Test

@@ -131,7 +131,7 @@ public final class CopySweeper {
                         List.copyOf(remainingSweeps),
                         sweep -> Futures.repeatWhileTrue(environment, () -> sweepWindow(sweep))
                                 .thenCompose(_ -> sweep.orphans().endStream(sweep.stream().streamId))
-                                .thenRun(() -> remainingSweeps.remove().stream().archivedBlock = null)))
+                                .thenRun(remainingSweeps::remove)))
                 .thenRun(() -> marks.recordSweep(startMillis));
     }
 

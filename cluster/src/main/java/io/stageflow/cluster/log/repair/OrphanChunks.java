@@ -66,6 +66,8 @@ final class OrphanChunks {
         return Futures.recoverFromOperatingError(
                 ArchivedRecords.readRecords(
                                 context, stream, SequenceSets.createRange(stream.nextSequence, window.endSequence()))
+                        // An index from before the next window's listing could lack a record that lists a chunk.
+                        .whenComplete((_, _) -> stream.archivedBlock = null)
                         .thenCompose(archived -> addRecords(mergeRecords(stream, window.records(), archived)))
                         .thenRun(() -> {
                             if (window.hasIndexGap()) {

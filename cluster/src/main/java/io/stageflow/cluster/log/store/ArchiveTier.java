@@ -45,13 +45,15 @@ public final class ArchiveTier {
         if (!membership.getMap().hasArchive()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return getArchive().readRecord(messageId, /* isEvicted= */ false).thenApply(result -> {
-            if (result == ReadResult.Absence.UNREADABLE) {
-                throw new BodyUnreadableException(
-                        "the archived copy of messageId=" + messageId + " is missing or damaged");
-            }
-            return result instanceof ReadResult.Intact(byte[] record) ? Optional.of(record) : Optional.empty();
-        });
+        return getArchive()
+                .readRecord(messageId, RecordArchive.NodeAnswer.UNKNOWN)
+                .thenApply(result -> {
+                    if (result == ReadResult.Absence.UNREADABLE) {
+                        throw new BodyUnreadableException(
+                                "the archived copy of messageId=" + messageId + " is missing or damaged");
+                    }
+                    return result instanceof ReadResult.Intact(byte[] record) ? Optional.of(record) : Optional.empty();
+                });
     }
 
     /** Reads the record from the archive if {@code nodeRead} fails. */
@@ -63,7 +65,7 @@ public final class ArchiveTier {
                 return CompletableFuture.failedFuture(failure);
             }
             return getArchive()
-                    .readRecord(messageId, nodeFailure instanceof RecordArchivedException)
+                    .readRecord(messageId, classifyFailure(nodeFailure))
                     .thenApply(result -> {
                         if (result instanceof ReadResult.Intact(byte[] record)) {
                             return record;
@@ -71,6 +73,15 @@ public final class ArchiveTier {
                         throw combineFailures(nodeFailure, (ReadResult.Absence) result);
                     });
         });
+    }
+
+    private static RecordArchive.NodeAnswer classifyFailure(UnavailableException nodeFailure) {
+        if (nodeFailure instanceof RecordArchivedException) {
+            return RecordArchive.NodeAnswer.EVICTED;
+        }
+        return BodyUnreadableException.isUnreadableOrLost(nodeFailure)
+                ? RecordArchive.NodeAnswer.ABSENT
+                : RecordArchive.NodeAnswer.UNKNOWN;
     }
 
     private static UnavailableException combineFailures(UnavailableException nodeFailure, ReadResult.Absence absence) {

@@ -219,13 +219,13 @@ public final class LogReplica {
         return context.store()
                 .queryIndex(Priority.CATCH_UP, index -> listWindow(index, request))
                 .thenApply(window -> {
-                    KnownStream stream = context.streams()
-                            .findStream(new StreamId(
-                                    request.getStream().getNodeId(),
-                                    request.getStream().getEpoch()));
+                    StreamId streamId = new StreamId(
+                            request.getStream().getNodeId(), request.getStream().getEpoch());
                     return window.toBuilder()
                             .setHasIndexGap(hasIndexGap)
-                            .addAllEvictedDeltas(stream == null ? List.of() : stream.evicted.toDeltas())
+                            .addAllEvictedDeltas(context.streams()
+                                    .getEvictedSequences(streamId)
+                                    .toDeltas())
                             .build();
                 })
                 .thenCompose(window -> addUnrelatedSequences(
