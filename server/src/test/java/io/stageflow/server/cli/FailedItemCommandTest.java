@@ -53,6 +53,7 @@ class FailedItemCommandTest {
                                 "tls.key_file",
                                 "score.signature_files",
                                 "smtp.listen",
+                                "managesieve.listen",
                                 "imap.listen")
                         .forEach(settings::requireString);
                 return new FailingApplication();
