@@ -168,3 +168,17 @@ The onset's 20 s remain. A slow node admitted 84 messages before its first late 
 
 On a healthy node the thread takes 9-10% of the CPU at ten times peak, about 23 µs per refusal. Our decision is 1 point of that, and
 the three system calls 7.4. Behind the PROXY protocol, the header is still read on the event loop; that path was not measured.
+
+## Cost of each operation
+
+CPU time of the event loop, kernel included, with a source that discards messages. Each range covers three runs of a
+Python client over loopback, on a shared and busy 8-core virtual machine.
+
+| Operation | Microseconds |
+|---|---|
+| Refusal at connect | 16-21 |
+| Refusal behind the PROXY protocol | 40-45 |
+| A 5.4 KB message on an open connection | 27-30 |
+| A connection with one message | 77-91 |
+| The same with STARTTLS (ECDSA P-256) | 900-1,070 |
+| The same with an RSA-2048 certificate (Java client; ECDSA took 910-1,010 beside it) | 1,490-1,690 |
