@@ -61,5 +61,10 @@ public enum Mechanism {
      * Disabled: a lasting overload extends neither the cycles nor the interval between appends. Acknowledgments come
      * about 50 ms sooner then, and IMAP responses 15 ms. See {@code journal/overload-batching.md}.
      */
-    OVERLOAD_BATCHING
+    OVERLOAD_BATCHING,
+    /**
+     * Disabled: memory outside the Java heap stays on small pages. That costs up to 4% of the CPU, and saves at most an
+     * eighth of that memory. See {@code journal/front-end-cost.md}.
+     */
+    HUGE_PAGES
 }

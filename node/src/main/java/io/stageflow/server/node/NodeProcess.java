@@ -7,6 +7,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.archive.ArchiveSettings;
+import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.control.load.LoadMonitor;
@@ -103,6 +104,9 @@ public final class NodeProcess {
             new RestoreDetector(environment, node, nodeSettings.dataDirectory()).start();
             archive.ifPresent(node::enableArchive);
             node.start();
+            if (environment.isEnabled(Mechanism.HUGE_PAGES)) {
+                HugePages.schedulePasses(environment);
+            }
             eraser.deleteDamagedStoresAfterCatchUp();
             new ProcessMetrics(environment).registerMetrics(nodeSettings);
             cpuMeter.start(environment);
