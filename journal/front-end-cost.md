@@ -1,0 +1,69 @@
+# CPU from the connection to the 250
+
+## Problem
+
+In the bad day on 300 nodes a message took 1,493 µs. Client sockets, SMTP, TLS, the message log, admission, wake-ups, the loop, the JIT compiler and the garbage collector were 45% of that.
+The goal was to remove 40% of those parts. **It is missed: the changes below save an estimated 7-9% of a message, or a sixth of those parts.** None was measured by itself at full size.
+
+## Where it goes
+
+Profiles of 13 of the 300 nodes, and the median node's counters. It accepted 314 messages/s of 38 KB, and refused 1,120 connections/s.
+
+| Part | Share | Count | What remains |
+|---|---|---|---|
+| Refusals | 6.5% | 3.8 per message, 24 µs each | `close` 2.8 points, of which the client's receive path on loopback is about 1.9; `accept4` 1.5; `send` 0.8; our decision 0.8, in cache misses |
+| Switching to a thread | 5.8% | 5.7 per message | The profiler's own timer inflates this. The event loop has 2.4 points |
+| `recv`, with the peers' | 2.7% | | The copy 0.8, and the acknowledgments that it sends 0.8 |
+| Replies, with TLS | 2.3% | Two per message | The generator does not pipeline an envelope behind a body, so two is the least |
+| Decrypting, and handshakes | 3.0% | 8 handshakes/s | |
+| The SMTP session | 2.9% | | No method has over 0.3 points |
+| Writing the log | 3.9% | 30 syncs/s | 17 would do: two copies of one batch per 120 ms |
+| Garbage collection; compilers | 2.5%; 2.9% | 200 KB allocated per message | The body itself is allocated once: 36 KB |
+| Calls through an interface's or a class's table | 3.4% | | No caller has over 0.11 points. These are cache and TLB misses |
+| `epoll_ctl`, socket options and names; identity hashes | 0.04%; 0.07% | 11 new connections/s | Nothing. Both were suspects from local counts |
+
+## Changes
+
+| Change | Reason | Gain by itself |
+|---|---|---|
+| A cycling loop hands four cycles of work to the workers | An append acknowledges about 37 requests at once. Four batches held 8, and a backlog suspends the cycles. The loop then woke for each packet, and a worker woke it after every second message | Loop iterations 116 to 69 per second; thread switches 4.39 to 3.45 per message |
+| The limits of a batch grow with the append interval | Size and chunks ended half of the batches early, so the interval of 120 ms saved less than planned | At most 30 to 17 syncs/s, about 1.5%, by calculation. 19 to 16 at 170 messages/s, where few batches reach a limit |
+| The accept thread polls every 80 ms while it refuses nearly everything | A longer series keeps its code in the cache | 16.1 to 14.3 µs per refusal: 0.7% |
+| The log copies a record once before a direct write | It went through two buffers | 0.3% by the profile |
+| [Huge pages outside the heap](#huge-pages) | TLB misses | 3.9% ± 1.3 |
+
+The counts of the first three rows are from four nodes on one CPU in an overload, on a disk, with three alternating windows of 4 s per variant. CPU per message was 1,459 µs without any, and 1,255, 1,450 and 1,435 with one each.
+Windows scattered by 20%, so those times show nothing. Acknowledgment p99 was 402 ms without any and 492 with the first. **IMAP latency was not measured**, and true cycles can raise it.
+
+### Huge pages
+
+The JVM asks for huge pages for its heap and code. A third of a small node's memory is elsewhere: class metadata and profiles, Netty's buffers, RocksDB, BoringSSL and zstd.
+A dependent load from one line per page took 28, 47 and 100 ns over 16, 64 and 256 MiB in a Xeon virtual machine, and 7, 19 and 48 ns on huge pages.
+
+Thirty-two nodes on 16 CPUs of an EPYC machine took 290 messages/s each, of which 80% were spam. After 280 s another process collapsed the anonymous memory of one node on each CPU (`MADV_COLLAPSE`).
+Against its neighbour, and against the 50 s before, that node's CPU fell by 3.9% ± 1.3 in the next 30 s, and its event loop's by 3.2% ± 1.2. Resident memory did not change. That is one run, on a host that took 30% of the time.
+
+The built version ran on one node of each of two pairs, on a Xeon machine with fragmented memory. It took 90 s to add 165-185 MiB of huge pages, at 0.5-2.4 ms/s, and 5 MiB of resident memory.
+The loop's CPU, against its neighbour's, went from 0.98 and 0.99 to 0.97 and 0.95. The native heap is now trimmed every two minutes instead of every 30 s, because that splits huge pages; this was not measured.
+
+| Option | Decision |
+|---|---|
+| `HugePages` collapses the ranges that are at least 7/8 resident, every 15 s | Chosen. It covers every allocator, and bounds the added memory |
+| `glibc.malloc.hugetlb=1` with one arena | It added 110-140 MiB of huge pages, and the loop took 0-2% less on two nodes against two. It misses class metadata, and one arena is one lock |
+| `MADV_HUGEPAGE`, and leaving the work to the kernel | On paper: by default it scans 16 MiB per 10 s for the whole machine |
+
+## What did not help
+
+| Tried | Result |
+|---|---|
+| Time slices of 12 ms (`sched_setattr`) | 2.03 and 1.71 thread switches per message, against 2.06 and 2.01. No visible change of CPU, and the loop would wait longer for its neighbour |
+| A quarter of the thresholds for C2 | After 280 s at 350 messages/s, C1's code had 2.6-3.0% of the samples instead of 3.6-3.8%, and C2 took 52-54 ms/s instead of 20-26. Lukewarm code was the main suspect for the flat profile, and is too little |
+| A young generation of half the heap | Not built. It would save about 1%, but the memory budget is half of the heap and must fit the old generation |
+| Reading a body into one array of its declared size | Not built: trimming and growing take 0.3%, and the declared size is approximate |
+
+A comparison of JVM options on the 32 nodes ran without its options, by mistake. As a null experiment it is useful: two halves of 16 equal nodes differed by 0.4-2.2%, with a standard error of 0.8%.
+
+## What stands in the way
+
+Each connection carries one message per append interval, so its socket, TLS state and session have left the caches before each of its four events. Encrypting one reply takes 5-9 µs there.
+Longer cycles would share more code misses, but IMAP's p99 is at its limit, and they do nothing for the misses on each connection's own data. Refusals are within twice their floor of 14 µs.
