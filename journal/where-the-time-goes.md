@@ -337,3 +337,10 @@ One machine was so slow that its generator gave up in the second peak, and the g
 2. A node makes about 600 writes to peers per second, whatever its load, against 330 among 40. At half of peak the nodes still used 86% of their CPU. Delivery requests grew tenfold per message.
    In the overload the summaries expired before their ranges ran, so the median node's index was a minute behind, bodies were read again, and goodput fell by 30% after the first minute.
 3. Not established here: the profiler missed those nodes. [Ten local nodes](hot-partition.md) showed that searches of the hottest mailbox were the cause.
+
+## 300 nodes after the busiest partition and the relays
+
+Questions, written before the runs. The hottest partition's share, and relays that fail over, appear only at this size.
+
+1. Is the index's tail gone, and what is the ratio to b4d3e84c on the same 150 machines now?
+2. Where does the time go after it?

@@ -83,3 +83,7 @@ Not tried: exercising SMTP and TLS before a node reports that it is ready, and p
 A quarter core needs three minutes for the 45 s of CPU time that warm a node, so it cannot pass within 30 s without a load balancer. The open question is still one-core nodes on separate machines.
 A real power loss would end that machine's generator and its history, so `zone-outage --cluster` runs on a further machine and follows a printed schedule of outside faults.
 Rehearsals with three nodes at 50 messages/s read back correctly. At such a rate, one connection that is refused during the crash counts its messages as refused for over a minute.
+
+## Separate machines
+
+Question, written before the run: does `zone-outage` pass when a zone loses power, so that its unsynced writes vanish and its peers get no FIN? One machine cannot do that. Nine one-core machines and one for the generator.

@@ -9,6 +9,7 @@ import io.stageflow.mail.imap.ImapServer;
 import io.stageflow.mail.imap.ImapSettings;
 import io.stageflow.mail.imap.ImapSettings.Protocol;
 import io.stageflow.mail.imap.KnownClientStore;
+import io.stageflow.mail.imap.LoginMethods;
 import io.stageflow.mail.imap.LoginThrottle;
 import io.stageflow.mail.lifecycle.MailboxInventory;
 import io.stageflow.mail.lifecycle.RestoreTarget;
@@ -45,6 +46,7 @@ public final class MailApplication implements Application<Envelope> {
     private final NodeSettings nodeSettings;
     private final ReceiverConfiguration receiver;
     private final List<ImapSettings> imapListeners = new ArrayList<>();
+    private final LoginMethods loginMethods;
     private final int maxImapConnectionCount;
     private final Path migrationDirectory;
     private final List<RetentionRule> retentionRules;
@@ -63,6 +65,7 @@ public final class MailApplication implements Application<Envelope> {
     public MailApplication(Settings settings, NodeSettings nodeSettings) throws IOException {
         this.nodeSettings = nodeSettings;
         receiver = ReceiverConfiguration.readSettings(settings, nodeSettings);
+        loginMethods = LoginConfiguration.readSettings(settings);
         char delimiter = settings.find("imap.hierarchy_delimiter", MailApplication::parseDelimiter)
                 .orElse('/');
         filters = FilterConfiguration.readSettings(
@@ -109,7 +112,8 @@ public final class MailApplication implements Application<Envelope> {
                 usesImplicitTls,
                 smtp.loadBalancers(),
                 delimiter,
-                protocol);
+                protocol,
+                loginMethods);
     }
 
     @Override

@@ -348,6 +348,11 @@ public final class FileUserStore implements UserStore {
         }
 
         @Override
+        public boolean isDisabled() {
+            return !PasswordHashes.isSupported(entry.getPasswordHash());
+        }
+
+        @Override
         public boolean checkPassword(String password) {
             return PasswordHashes.verifyPassword(password, entry.getPasswordHash());
         }

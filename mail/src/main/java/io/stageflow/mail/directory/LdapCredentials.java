@@ -48,6 +48,14 @@ final class LdapCredentials {
                 : passwordVersion + hashAttributes(entry, entryId, LOCK_ATTRIBUTES);
     }
 
+    /** The marks of OpenLDAP, 389 Directory Server and Active Directory. A lock after failed binds is none. */
+    static boolean isDisabled(Entry entry) {
+        Long accountControl = entry.getAttributeValueAsLong("userAccountControl");
+        return entry.hasAttributeValue("pwdAccountLockedTime", "000001010000Z")
+                || entry.hasAttributeValue("nsAccountLock", "true")
+                || (accountControl != null && (accountControl & 2) != 0);
+    }
+
     private static long hashAttributes(Entry entry, String entryId, List<String> attributes) {
         List<String> values = attributes.stream()
                 .flatMap(attribute ->

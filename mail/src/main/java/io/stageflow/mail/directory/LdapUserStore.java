@@ -318,6 +318,11 @@ public final class LdapUserStore implements UserStore {
         }
 
         @Override
+        public boolean isDisabled() {
+            return LdapCredentials.isDisabled(entry);
+        }
+
+        @Override
         public long getPasswordVersion() {
             return LdapCredentials.computePasswordVersion(entry, identity.entryId());
         }

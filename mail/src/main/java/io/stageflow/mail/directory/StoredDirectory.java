@@ -70,6 +70,15 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Optional<Account>> findAccount(String userName, boolean includesDisabled) {
+        return findUser(userName)
+                .thenApply(found -> found.filter(user -> includesDisabled || !user.isDisabled())
+                        .map(user -> resolveLogin(
+                                user, new PasswordCheck(user.getCredentialVersion(), user.getPasswordVersion(), 0))))
+                .thenCompose(StoredDirectory::completeLogin);
+    }
+
+    @Override
     public CompletableFuture<Optional<String>> findMailbox(String userName) {
         return findUser(userName)
                 .thenCompose(user -> resolveAccounts(user.stream().toList()))

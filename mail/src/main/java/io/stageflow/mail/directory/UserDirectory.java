@@ -102,6 +102,14 @@ public interface UserDirectory {
         return authenticate(userName, password);
     }
 
+    /**
+     * Returns the account of the login name {@code userName} without a password. Its {@code check} changes when the
+     * user's credentials do. {@code includesDisabled} also finds a user who may not log in.
+     */
+    default CompletableFuture<Optional<Account>> findAccount(String userName, boolean includesDisabled) {
+        return findMailbox(userName).thenApply(found -> found.map(mailbox -> new Account(mailbox, 0)));
+    }
+
     /** Returns {@code userName} in normal form, and then with each form of its domain. */
     static List<String> listSpellings(String userName) {
         String address = Addresses.normalizeAddress(userName);

@@ -34,6 +34,11 @@ public interface UserStore extends AutoCloseable {
             return 0;
         }
 
+        /** Whether the operator has disabled all logins, also those without a password. */
+        default boolean isDisabled() {
+            return false;
+        }
+
         boolean checkPassword(String password) throws IOException;
 
         /**

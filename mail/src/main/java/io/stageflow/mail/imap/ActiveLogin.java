@@ -77,7 +77,7 @@ final class ActiveLogin implements AutoCloseable {
                         account = answer.get();
                         continueLease(leaseNanos / 2, startNanos + leaseNanos);
                     } else {
-                        sessionTerminator.accept("The account or its password has changed");
+                        sessionTerminator.accept("The account or its password has changed, or the token has expired");
                     }
                 });
     }

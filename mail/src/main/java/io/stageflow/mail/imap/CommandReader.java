@@ -127,9 +127,9 @@ sealed class CommandReader permits ManageSieveReader {
         return readKeyword();
     }
 
-    /** Returns the line that asks for the first response of a SASL mechanism. */
-    String getEmptyChallenge() {
-        return "+ ";
+    /** Returns the line that sends a challenge of a SASL mechanism. */
+    String formatChallenge(String base64) {
+        return "+ " + base64;
     }
 
     long readNumber() {

@@ -433,7 +433,14 @@ final class ImapSession implements Runnable {
                 ? capabilities
                 : capabilities
                         + (context.tlsContext().get() != null && !connection.isEncrypted() ? " STARTTLS" : "")
-                        + (connection.isConfidential() ? " AUTH=PLAIN" : " LOGINDISABLED");
+                        + (connection.isConfidential()
+                                ? " AUTH="
+                                        + String.join(
+                                                " AUTH=",
+                                                context.settings()
+                                                        .loginMethods()
+                                                        .listMechanisms())
+                                : " LOGINDISABLED");
     }
 
     private SslContext requireTlsContext() {

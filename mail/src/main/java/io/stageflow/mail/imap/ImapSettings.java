@@ -15,7 +15,8 @@ public record ImapSettings(
         boolean usesImplicitTls,
         List<IpRange> loadBalancers,
         char hierarchyDelimiter,
-        Protocol protocol) {
+        Protocol protocol,
+        LoginMethods loginMethods) {
     /** What the listener speaks. */
     public enum Protocol {
         IMAP,
@@ -30,7 +31,14 @@ public record ImapSettings(
             boolean usesImplicitTls,
             List<IpRange> loadBalancers,
             char hierarchyDelimiter) {
-        this(listenAddress, maxMessageSizeBytes, usesImplicitTls, loadBalancers, hierarchyDelimiter, Protocol.IMAP);
+        this(
+                listenAddress,
+                maxMessageSizeBytes,
+                usesImplicitTls,
+                loadBalancers,
+                hierarchyDelimiter,
+                Protocol.IMAP,
+                LoginMethods.PASSWORD_ONLY);
     }
 
     public ImapSettings {

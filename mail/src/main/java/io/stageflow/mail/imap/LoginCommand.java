@@ -1,29 +1,40 @@
 package io.stageflow.mail.imap;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stageflow.control.admission.FairLifoQueue;
 import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.mail.directory.TokenVerifier;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.directory.UserDirectory.Account;
 import io.stageflow.mail.events.MailEvent;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * One LOGIN or AUTHENTICATE PLAIN. Overload ends it with BYE, because many clients ask for another password after any
- * NO.
- */
+/** One LOGIN or AUTHENTICATE. Overload ends it with BYE, because many clients ask for another password after any NO. */
 final class LoginCommand {
     /** Exceeds the timeout of a request to the directory, which has a response of its own. */
     static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(LoginCommand.class);
+
+    /** {@code confirmation} renews the {@link ActiveLogin}. */
+    private record Identity(
+            String userName, Account account, Function<Account, CompletableFuture<Optional<Account>>> confirmation) {}
 
     private final ImapContext context;
     private final ImapConnection connection;
@@ -41,20 +52,40 @@ final class LoginCommand {
         if (!connection.isConfidential()) {
             throw ImapException.createNo("[PRIVACYREQUIRED] A password needs TLS; use STARTTLS");
         }
-        List<String> credentials = name.equals("LOGIN")
-                ? List.of(reader.readText(UTF_8), reader.readText(UTF_8))
-                : readPlainCredentials(reader);
+        LoginMethods methods = context.settings().loginMethods();
+        Credentials credentials = name.equals("LOGIN")
+                ? Credentials.readLogin(reader, methods)
+                : Credentials.readSasl(reader, connection, methods);
         reader.expectEnd();
         startNanos = connection.resources.nanoClock.getAsLong();
         try {
-            return logIn(credentials.get(0), credentials.get(1));
+            Identity identity = switch (credentials) {
+                case Credentials.Password password -> checkPassword(password.userName(), password.password());
+                case Credentials.BearerToken bearer -> checkToken(bearer, reader);
+            };
+            if (credentials.ownerName().isEmpty() || isSameName(credentials.ownerName(), identity.userName())) {
+                recordLogin(identity.userName(), "Logged in");
+            } else {
+                identity = actAsOwner(identity, credentials.ownerName());
+            }
+            connection.assignOwner(identity.account().mailbox());
+            return new ActiveLogin(
+                    identity.account(),
+                    ActiveLogin.LEASE_DURATION,
+                    connection.getScheduler(),
+                    identity.confirmation(),
+                    connection::terminateSession);
         } catch (CancellationException _) {
             cancellation.complete(null);
             throw new IOException(ImapSession.OVERLOAD_TEXT);
         }
     }
 
-    private ActiveLogin logIn(String userName, String password) throws IOException {
+    private static boolean isSameName(String left, String right) {
+        return UserDirectory.normalizeUserName(left).equals(UserDirectory.normalizeUserName(right));
+    }
+
+    private Identity checkPassword(String userName, String password) {
         UserDirectory directory = context.directory();
         // All login names of an account share its limits. As a local part, its id is not converted like a domain.
         String accountName = context.loginThrottle()
@@ -62,7 +93,7 @@ final class LoginCommand {
                 .map(id -> id + "@")
                 .orElse(userName);
         // The throttle's permits are free again before the account's partition must answer.
-        CompletableFuture<UserDirectory.Account> pendingAccount = context.loginThrottle()
+        CompletableFuture<Account> pendingAccount = context.loginThrottle()
                 .runAttempt(
                         connection.getClientAddress(),
                         accountName,
@@ -71,15 +102,74 @@ final class LoginCommand {
                     recordLogin(userName, "Wrong user name or password");
                     return ImapException.createNo("[AUTHENTICATIONFAILED] Wrong user name or password");
                 });
-        UserDirectory.Account account = awaitDirectory(() -> pendingAccount);
-        recordLogin(userName, "Logged in");
-        connection.assignOwner(account.mailbox());
-        return new ActiveLogin(
-                account,
-                ActiveLogin.LEASE_DURATION,
-                connection.getScheduler(),
-                previous -> directory.confirmLogin(userName, password, previous),
-                connection::terminateSession);
+        return new Identity(
+                userName,
+                awaitDirectory(() -> pendingAccount),
+                previous -> directory.confirmLogin(userName, password, previous));
+    }
+
+    /** A refusal counts toward no limit, because tokens cannot be guessed, and clients often send an expired one. */
+    private Identity checkToken(Credentials.BearerToken bearer, CommandReader reader) throws IOException {
+        UserDirectory directory = context.directory();
+        TokenVerifier verifier =
+                Objects.requireNonNull(context.settings().loginMethods().tokenVerifier());
+        Optional<TokenVerifier.Token> verified = context.loginThrottle()
+                .runLookup(connection.getClientAddress(), () -> verifier.verifyToken(bearer.token()));
+        Optional<Account> account = verified.flatMap(
+                token -> awaitDirectory(() -> directory.findAccount(token.userName(), /* includesDisabled= */ false)));
+        if (verified.isEmpty() || account.isEmpty()) {
+            recordLogin(verified.map(TokenVerifier.Token::userName).orElse(bearer.ownerName()), "Invalid token");
+            // RFC 7628 3.2.2: the client answers the error before it gets the result.
+            connection.writeLine(reader.formatChallenge(
+                    Base64.getEncoder().encodeToString("{\"status\":\"invalid_token\"}".getBytes(UTF_8))));
+            reader.readNextLine();
+            throw ImapException.createNo("[AUTHENTICATIONFAILED] The token is invalid, or its user has no mailbox");
+        }
+        TokenVerifier.Token token = verified.get();
+        return new Identity(
+                token.userName(),
+                account.get(),
+                previous -> directory
+                        .findAccount(token.userName(), /* includesDisabled= */ false)
+                        .thenApply(
+                                found -> found.filter(current -> current.check().equals(previous.check())
+                                        && Instant.now().isBefore(token.expiry()))));
+    }
+
+    /** The session lasts while the login of {@code master} does, and {@code ownerName} has the same mailbox. */
+    private Identity actAsOwner(Identity master, String ownerName) {
+        UserDirectory directory = context.directory();
+        if (!context.settings().loginMethods().isMasterUser(master.userName())) {
+            recordLogin(master.userName(), "Not a master user");
+            throw ImapException.createNo("[AUTHORIZATIONFAILED] Only a master user can act as another user");
+        }
+        Account owner = awaitDirectory(() -> directory.findAccount(ownerName, /* includesDisabled= */ true))
+                .orElseThrow(() -> ImapException.createNo("[AUTHORIZATIONFAILED] There is no such user"));
+        String masterName = UserDirectory.normalizeUserName(master.userName());
+        recordLogin(ownerName, "Logged in by the master user " + masterName);
+        // The event log drops logins beyond its rate.
+        LOGGER.warn(
+                "masterUser={} has logged in as user={} from clientAddress={}",
+                masterName,
+                UserDirectory.normalizeUserName(ownerName),
+                connection.getClientAddress().getHostAddress());
+        AtomicReference<Account> masterAccount = new AtomicReference<>(master.account());
+        return new Identity(
+                ownerName,
+                owner,
+                _ -> master.confirmation()
+                        .apply(Objects.requireNonNull(masterAccount.get()))
+                        .thenCompose(confirmed -> {
+                            if (confirmed.isEmpty()
+                                    || !confirmed
+                                            .get()
+                                            .mailbox()
+                                            .equals(master.account().mailbox())) {
+                                return CompletableFuture.completedFuture(Optional.empty());
+                            }
+                            masterAccount.set(confirmed.get());
+                            return directory.findAccount(ownerName, /* includesDisabled= */ true);
+                        }));
     }
 
     /** Throws {@link CancellationException} if the client has left, the timeout has passed or the queue is full. */
@@ -112,27 +202,5 @@ final class LoginCommand {
                         "",
                         List.of(MailEvent.truncateField(userName)),
                         result);
-    }
-
-    private List<String> readPlainCredentials(CommandReader reader) throws IOException {
-        if (!reader.readMechanism().equalsIgnoreCase("PLAIN")) {
-            throw ImapException.createNo("The only mechanism is PLAIN");
-        }
-        if (reader.peekCharacter() == '\n') {
-            connection.writeLine(reader.getEmptyChallenge());
-            reader.readNextLine();
-        }
-        String[] fields;
-        try {
-            fields = new String(Base64.getDecoder().decode(reader.readString().getBytes(ISO_8859_1)), UTF_8)
-                    .split("\0", -1);
-        } catch (IllegalArgumentException _) {
-            throw ImapException.createBad("Authentication was cancelled, or the response is not base64");
-        }
-        if (fields.length != 3 || !(fields[0].isEmpty() || fields[0].equalsIgnoreCase(fields[1]))) {
-            throw ImapException.createNo(
-                    "[AUTHORIZATIONFAILED] Expected a user name and a password, and no other identity");
-        }
-        return List.of(fields[1], fields[2]);
     }
 }

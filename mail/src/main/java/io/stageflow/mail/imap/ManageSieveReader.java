@@ -23,7 +23,7 @@ final class ManageSieveReader extends CommandReader {
     }
 
     @Override
-    String getEmptyChallenge() {
-        return "\"\"";
+    String formatChallenge(String base64) {
+        return "\"" + base64 + "\"";
     }
 }

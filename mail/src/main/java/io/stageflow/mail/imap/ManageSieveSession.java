@@ -152,7 +152,11 @@ final class ManageSieveSession implements Runnable {
         connection.writeLine("\"IMPLEMENTATION\" \"Stageflow\"");
         connection.writeLine("\"SIEVE\" \"" + String.join(" ", Extensions.listNames(canSend)) + "\"");
         connection.writeLine("\"MAXREDIRECTS\" \"" + (canSend ? Script.MAX_REDIRECT_COUNT : 0) + "\"");
-        connection.writeLine("\"SASL\" \"" + (connection.isConfidential() ? "PLAIN" : "") + "\"");
+        connection.writeLine("\"SASL\" \""
+                + (connection.isConfidential()
+                        ? String.join(" ", context.settings().loginMethods().listMechanisms())
+                        : "")
+                + "\"");
         if (login == null && context.tlsContext().get() != null && !connection.isEncrypted()) {
             connection.writeLine("\"STARTTLS\"");
         }

@@ -161,7 +161,13 @@ final class ImapFixture implements AutoCloseable {
     ImapServer startManageSieve(ImapSettings.Protocol protocol) throws IOException {
         ImapServer listener = new ImapServer(
                 new ImapSettings(
-                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1, false, List.of(), '/', protocol),
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                        1,
+                        false,
+                        List.of(),
+                        '/',
+                        protocol,
+                        LoginMethods.PASSWORD_ONLY),
                 resources,
                 loginThrottle,
                 new MailEventLog(Path.of("target", "events")),
