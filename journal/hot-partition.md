@@ -72,6 +72,20 @@ On 300 nodes, half of the leaders lost under 4% of their summaries and the other
 
 Wrong guesses on the way: the smaller heap, the summaries' retention, and slow relays, whose columns showed no pattern.
 
+Substitutes of a primary relay that has not failed are now restored at the next probe. `RelayTest` reproduces the case: 134 operations instead of 64.
+Twelve cold quarter-core nodes with `relay_min_node_count=4` were offered 2,500 legitimate messages/s for three minutes. The third minute, **one run each**:
+
+| | c5814c27 | With all changes of this page |
+|---|---|---|
+| Share of the indexed deliveries that had a summary | 33% | 99% |
+| Raft operations with deliveries, per node and second | 10 | 4 |
+| Oldest unindexed message | 61 s | 12 s |
+| Goodput, messages/s | 416 | 1,139 |
+
+The second build also has other work of the same day, such as longer rounds, which lower the operations too. Both were still compiling, so the goodput says little about this fix.
+
+The same samples show many leaders with an index 31-36 s behind at the peak. A leader that refuses mail indexed a small remainder without summaries after 30 s. It now does so after 19 s.
+
 ## CPU
 
 Shares of the overload on 300 nodes before these changes, and what each should save there. No cluster of that size has measured them yet.

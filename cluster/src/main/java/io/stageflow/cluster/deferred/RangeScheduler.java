@@ -387,7 +387,7 @@ final class RangeScheduler {
     private boolean assignRemainder(SequenceSet backlog) {
         SequenceSet remainder = backlog.copy();
         remainder.removeRange(
-                history.findSequenceAtAge(context.getNanoTime(), 2 * RecordPush.RETENTION_NANOS) + 1,
+                history.findSequenceAtAge(context.getNanoTime(), RecordPush.RETENTION_NANOS + HANDOVER_NANOS) + 1,
                 coverage.getLastSequence() + 1);
         return !isOverloaded
                 || !context.recordPush().hasReceivedSummaries()

@@ -154,6 +154,19 @@ class SummaryTest {
         assertThat(fixture.getLeaderMetric("deferred_backlog_age_seconds")).isBetween(1.0, 15.0);
     }
 
+    @Test
+    void overloadedLeaderProcessesAFewOutputsWithoutSummariesWithin25Seconds() {
+        DeferredFixture fixture = createSummarizingFixture(/* isOverloaded= */ true);
+        fixture.emitOutputs(100, 20);
+        fixture.lastSequence += 300;
+        for (int second = 0; second < 40; second++) {
+            fixture.emitOutputs(100, 1);
+            assertThat(fixture.getLeaderMetric("deferred_backlog_age_seconds")).isLessThan(25);
+        }
+        // One range may have outputs of both kinds.
+        assertThat(fixture.readCount).isBetween(300, 300 + 64);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void formerLeaderProcessesItsSummaries(boolean isOverloaded) {
