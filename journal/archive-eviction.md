@@ -90,6 +90,23 @@ One `FETCH` of 1,000 evicted messages of 20 kB took 1.5 and 1.7 s through a prox
 Four nodes at 100 messages/s with `archive.after = 4s` passed the history check with 14,577 deliveries. Two were killed, one lost its log, state and index, and MinIO was paused for 25 s and then killed.
 In the end no node had a body, and `list-lost` listed nothing. `archive status` showed that pause only as a delay, since a request fails after 40 s.
 
+## Repair
+
+The target was half of the disk's rate when idle, where 220 to 246 MB/s had been measured. Three nodes shared four CPUs, and a disk with other users, for which `dd` with `dsync` and 2 MiB blocks ran before each repair.
+
+| Method | `dd`, MB/s | Repair, MB/s |
+|---|---|---|
+| A restart with an empty disk, 0.7 GB | 931, 976, 696 | 237, 281, 282 |
+| The same with 16 steps instead of 8, and no limit by saturation below a loaded CPU | 666, 524, 973 | 259, 198, 500 |
+| The segments of a warm node deleted, 0.7 GB: the whole repair | 866, 866, 1,000; 153 | 140, 136, 134; 68 |
+| Its pass alone, from two or three samples | The same | About 670, 800, 780; 350 |
+| The whole repair at 1,600 messages/s, an estimated 40% of the peak; 1.2 and 1.3 GB | | 173, 164 |
+| A restart with an empty disk at 1,400 messages/s, all nodes cold and refusing mail | 1,000 | 80; 129 with the variant |
+
+A restarted node spends half of its CPU in the compilers during these 2.5 s, so the earlier figure measured the JVM's start. A running node waits 5 s before a requested pass, in which only scrubbing replaces batches, and that hid the pass's rate at first:
+one series had suggested that the variant was 50% faster. With the three variants on the nodes of one warm cluster, none differed, so **nothing was changed**.
+The pass reaches over half of the disk's rate, but it lasted one second; a repair long enough to show that directly did not fit on the disk. Under load, 0.4% of attempts were refused, and the p99 of acknowledgments was 212 ms, without a baseline.
+
 ## At 40 PB
 
 The next target has 36 machines and 40,000 messages/s of 75 KB at the daily peak. This calculation takes half of that as the mean, the stored share measured above (55%, so 41 kB), 1.1 records per message, and 40 PB as the store's size.
