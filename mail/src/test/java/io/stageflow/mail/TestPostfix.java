@@ -45,6 +45,7 @@ public final class TestPostfix {
                 smtp unix - - n - - smtp
                 lmtp unix - - n - - lmtp
                 discard unix - - n - - discard
+                tlsmgr unix - - n 1000? 1 tlsmgr
                 anvil unix - - n - 1 anvil
                 scache unix - - n - 1 scache
                 postlog unix-dgram n - n - 1 postlogd

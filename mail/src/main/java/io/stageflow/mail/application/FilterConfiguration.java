@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.InstantSource;
 import java.util.concurrent.atomic.LongAdder;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** The filter stage, and the {@code smtp.smarthost*} settings. */
@@ -34,6 +35,8 @@ record FilterConfiguration(FilterStage stage, @Nullable Smarthost smarthost) {
                 address,
                 settings.find("smtp.smarthost_tls", Settings.createEnumParser(Smarthost.Tls.class))
                         .orElse(isLoopback ? Smarthost.Tls.NONE : Smarthost.Tls.STARTTLS),
+                settings.find("smtp.smarthost_ca_file", path -> Smarthost.createTlsSockets(settings.resolvePath(path)))
+                        .orElseGet(() -> (SSLSocketFactory) SSLSocketFactory.getDefault()),
                 userName,
                 userName.isEmpty() ? "" : settings.requireString("smtp.smarthost_password"),
                 hostname);

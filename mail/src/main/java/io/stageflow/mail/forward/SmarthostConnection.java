@@ -21,6 +21,9 @@ final class SmarthostConnection extends SMTPTransport {
     /** Shorter than a claim, so that a slow smarthost rarely gets a message from two nodes. */
     private static final String TIMEOUT_MILLIS = "45000";
 
+    /** This reply concerns the settings, not the message (RFC 4954 section 6, RFC 3207 section 4). */
+    private static final int LOGIN_OR_TLS_REQUIRED = 530;
+
     private SmarthostConnection(Session session) {
         super(session, new URLName("smtp", null, -1, null, null, null));
     }
@@ -33,6 +36,8 @@ final class SmarthostConnection extends SMTPTransport {
         properties.setProperty("mail.smtp.writetimeout", TIMEOUT_MILLIS);
         properties.setProperty("mail.smtp.quitwait", "false");
         properties.setProperty("mail.mime.allowutf8", "true");
+        properties.put("mail.smtp.ssl.socketFactory", smarthost.tlsSockets());
+        properties.setProperty("mail.smtp.socketFactory.fallback", "false");
         properties.setProperty("mail.smtp.ssl.checkserveridentity", "true");
         properties.setProperty("mail.smtp.ssl.enable", String.valueOf(smarthost.tls() == Smarthost.Tls.IMPLICIT));
         properties.setProperty(
@@ -70,6 +75,9 @@ final class SmarthostConnection extends SMTPTransport {
         }
         if (code < 0) {
             throw new MessagingException("the smarthost has closed the connection");
+        }
+        if (code == LOGIN_OR_TLS_REQUIRED) {
+            throw new MessagingException(getLastServerResponse().strip());
         }
         return code;
     }

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,8 @@ class ForwardingTest {
     private static final String ALIAS_KEY = Filters.createForwardKey("refused@example.net");
 
     private final FilterFixture fixture = new FilterFixture();
+
+    private SSLSocketFactory tlsSockets = (SSLSocketFactory) SSLSocketFactory.getDefault();
 
     @TempDir
     Path directory;
@@ -184,6 +187,46 @@ class ForwardingTest {
                 .isEmpty();
     }
 
+    @Test
+    void mailWaitsUntilTlsIsSetUpCorrectly() throws IOException {
+        Path certificate = directory.resolve("certificate.pem");
+        TestProcess.runCommand(
+                ("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=smarthost"
+                                + " -addext subjectAltName=IP:127.0.0.1 -keyout " + directory.resolve("key.pem")
+                                + " -out " + certificate)
+                        .split(" "));
+        InetSocketAddress address = TestProcess.findFreeAddress();
+        fixture.activateScript("redirect \"carl@example.net\";");
+        fixture.deliverMessage("A: 1");
+
+        try (TestProcess _ = TestPostfix.startServer(directory, address, """
+                mynetworks = 127.0.0.0/8
+                smtpd_tls_security_level = encrypt
+                smtpd_tls_chain_files = %1$s/key.pem, %1$s/certificate.pem
+                smtpd_data_restrictions = check_client_access static:HOLD
+                """.formatted(directory))) {
+            assertThat(createSender(address, Smarthost.Tls.NONE).runPass())
+                    .as("without TLS")
+                    .isFalse();
+            fixture.now = fixture.now.plusSeconds(60);
+            assertThat(createSender(address, Smarthost.Tls.STARTTLS).runPass())
+                    .as("untrusted")
+                    .isFalse();
+            tlsSockets = Smarthost.createTlsSockets(certificate);
+            assertThat(createSender(new InetSocketAddress("localhost", address.getPort()), Smarthost.Tls.STARTTLS)
+                            .runPass())
+                    .as("with another name")
+                    .isFalse();
+            assertThat(createSender(
+                                    InetSocketAddress.createUnresolved("127.0.0.1", address.getPort()),
+                                    Smarthost.Tls.STARTTLS)
+                            .runPass())
+                    .isTrue();
+            assertThat(readHeldMessages(directory, 1).getFirst()).contains("with ESMTPS");
+        }
+        assertThat(fixture.listLocations()).isEmpty();
+    }
+
     private OutboundSender createSender(InetSocketAddress address, Smarthost.Tls tls) {
         KeyDirectory keys = new KeyDirectory() {
             @Override
@@ -208,7 +251,7 @@ class ForwardingTest {
             }
         };
         return new OutboundSender(
-                new Smarthost(address, tls, "", "", "mx.example.test"),
+                new Smarthost(address, tls, tlsSockets, "", "", "mx.example.test"),
                 keys,
                 fixture.runtime.getKeyedClient(),
                 fixture.runtime.getBodyReader(),
