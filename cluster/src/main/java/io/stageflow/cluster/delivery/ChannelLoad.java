@@ -25,15 +25,15 @@ public final class ChannelLoad {
     }
 
     private final QueueMemory memory;
+    private final int maxSizeBytes;
     private final NavigableMap<Integer, RoutedItems> resultsByIndex = new TreeMap<>();
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private long[] itemSizesBytes = {};
     private int itemCount;
     private long sizeBytes;
 
-    boolean isFeedback;
-
-    ChannelLoad(QueueMemory memory) {
+    ChannelLoad(QueueMemory memory, int maxSizeBytes) {
+        this.maxSizeBytes = maxSizeBytes;
         this.memory = memory;
     }
 
@@ -59,11 +59,6 @@ public final class ChannelLoad {
         });
     }
 
-    /** Declares that the items wait for their bodies, which the partition's other keys must not have to do. */
-    public void markFeedback() {
-        isFeedback = true;
-    }
-
     /** Whether the load still needs the result of the item at {@code index}. */
     public boolean isRetained(int index) {
         return index < itemCount && !completion.isDone();
@@ -76,7 +71,7 @@ public final class ChannelLoad {
         }
         changeSize(index, byteCount);
         boolean isQueueFull = memory.usedBytes - sizeBytes >= 2L * QueueMemory.MAX_USED_BYTES;
-        while (itemCount > 0 && (isQueueFull || sizeBytes - itemSizesBytes[itemCount - 1] >= MAX_SIZE_BYTES)) {
+        while (itemCount > 0 && (isQueueFull || sizeBytes - itemSizesBytes[itemCount - 1] >= maxSizeBytes)) {
             itemCount--;
             changeSize(itemCount, -itemSizesBytes[itemCount]);
             resultsByIndex.remove(itemCount);
@@ -88,9 +83,7 @@ public final class ChannelLoad {
 
     /** Returns how many items of the retained ones' average size fit a load, up to {@code maxItemCount}. */
     int estimateCapacity(int maxItemCount) {
-        return sizeBytes == 0
-                ? maxItemCount
-                : Math.clamp((long) itemCount * MAX_SIZE_BYTES / sizeBytes, 1, maxItemCount);
+        return sizeBytes == 0 ? maxItemCount : Math.clamp((long) itemCount * maxSizeBytes / sizeBytes, 1, maxItemCount);
     }
 
     private void addResult(int index, RoutedItems result) {

@@ -47,6 +47,12 @@ final class ChannelSender {
     /** The consecutive failures after which a bypass starts. */
     private static final int BYPASS_FAILURE_COUNT = 2;
 
+    /**
+     * A partition's feedback has one channel, and each load waits for remote reads. Its loads and batches are this many
+     * times larger, or that latency would limit the rate. See {@code journal/filters.md}.
+     */
+    private static final int FEEDBACK_SIZE_FACTOR = 6;
+
     /** A load of feedback that takes longer waits for a body that no node can read. */
     private static final long MAX_FEEDBACK_LOAD_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -57,6 +63,8 @@ final class ChannelSender {
     long reportedSequence;
 
     private final OutboxSender sender;
+    private final int maxBatchSizeBytes;
+    private final int maxLoadSizeBytes;
     private final OutboxSender.ItemQueue queue;
     private final ArrayDeque<ReadyRecord> readyRecords = new ArrayDeque<>();
 
@@ -84,6 +92,9 @@ final class ChannelSender {
             OutboxSender.ItemQueue queue,
             int targetPartitionId,
             @Nullable SkippedKeys skippedKeys) {
+        int sizeFactor = queue.isFeedback ? FEEDBACK_SIZE_FACTOR : 1;
+        this.maxBatchSizeBytes = sizeFactor * MAX_BATCH_SIZE_BYTES;
+        this.maxLoadSizeBytes = sizeFactor * ChannelLoad.MAX_SIZE_BYTES;
         this.skippedKeys = skippedKeys;
         this.sender = sender;
         this.queue = queue;
@@ -103,7 +114,7 @@ final class ChannelSender {
         if (bypass != null) {
             bypass.loadItems();
         }
-        KeyValueReader state = isLoading || readyBytes >= MAX_BATCH_SIZE_BYTES ? null : queue.outbox.getState();
+        KeyValueReader state = isLoading || readyBytes >= maxBatchSizeBytes ? null : queue.outbox.getState();
         if (state == null) {
             return;
         }
@@ -119,9 +130,9 @@ final class ChannelSender {
         queue.addLoadedBytes(sizeBytes);
         String name = "outbox " + queue.position.getVertexName() + " " + queue.outbox.partitionId + " "
                 + targetPartitionId + (skippedKeys == null ? "" : " without " + skippedKeys.formatPartitionIds());
-        ChannelLoad load = new ChannelLoad(queue.memory);
+        ChannelLoad load = new ChannelLoad(queue.memory, maxLoadSizeBytes);
         CompletableFuture<List<RoutedItems>> results = sender.router.routeItems(name, startSequence, items, load);
-        if (load.isFeedback && feedbackStartNanos.isEmpty()) {
+        if (queue.isFeedback && feedbackStartNanos.isEmpty()) {
             feedbackStartNanos =
                     OptionalLong.of(sender.environment.getEventLoop().getNanoTime());
         }
@@ -150,7 +161,7 @@ final class ChannelSender {
         long sizeBytes = 0;
         int recordCount = 0;
         for (ReadyRecord ready : readyRecords) {
-            if (sizeBytes >= MAX_BATCH_SIZE_BYTES || ready.sourcePartitionId() != sourcePartitionId) {
+            if (sizeBytes >= maxBatchSizeBytes || ready.sourcePartitionId() != sourcePartitionId) {
                 break;
             }
             itemsByPartitionId
@@ -195,7 +206,7 @@ final class ChannelSender {
         List<PendingItem> items = new ArrayList<>();
         long maxCount = Math.min(loadItemCount, stored.getLastSequence() + 1 - startSequence);
         for (long sizeBytes = 0;
-                items.size() < maxCount && sizeBytes < MAX_BATCH_SIZE_BYTES;
+                items.size() < maxCount && sizeBytes < maxBatchSizeBytes;
                 sizeBytes += items.getLast().getSerializedSize()) {
             items.add(OutboxTable.readItem(state, stored, startSequence + items.size()));
         }

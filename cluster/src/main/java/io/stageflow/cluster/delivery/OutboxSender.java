@@ -1,5 +1,6 @@
 package io.stageflow.cluster.delivery;
 
+import io.stageflow.cluster.graph.proto.ItemKind;
 import io.stageflow.cluster.graph.proto.ItemPosition;
 import io.stageflow.cluster.graph.proto.OutboxChannel;
 import io.stageflow.cluster.graph.proto.OutboxProgress;
@@ -50,11 +51,15 @@ public final class OutboxSender {
     /** Up to this length, the items for an unavailable partition do not delay those for others. */
     private static final int MAX_QUEUE_LIMIT = 65_536;
 
+    /** Several loads. A full queue of feedback rejects deliveries, which makes all writers lower their rates. */
+    private static final int MIN_FEEDBACK_QUEUE_LIMIT = 1024;
+
     final NodeEnvironment environment;
     final DeliveryForwarder forwarder;
     final ItemRouter router;
 
     private final RaftGroups groups;
+    private final Graph<?> graph;
     private final Map<Integer, Outbox> outboxes = new TreeMap<>();
     private final Set<ChannelSender> lingeringChannels = new LinkedHashSet<>();
 
@@ -66,6 +71,7 @@ public final class OutboxSender {
             Graph<?> graph) {
         this.environment = environment;
         this.groups = groups;
+        this.graph = graph;
         this.forwarder = forwarder;
         this.router = router;
         for (Graph.KeyedVertex<?> vertex : graph.keyedVertices()) {
@@ -189,6 +195,7 @@ public final class OutboxSender {
     final class ItemQueue {
         final Outbox outbox;
         final ItemPosition position;
+        final boolean isFeedback;
         final ChannelLoad.QueueMemory memory = new ChannelLoad.QueueMemory();
 
         /** The items that targets applied in about the last {@link #MAX_QUEUE_DELAY}. */
@@ -202,6 +209,8 @@ public final class OutboxSender {
         private ItemQueue(Outbox outbox, ItemPosition position) {
             this.outbox = outbox;
             this.position = position;
+            this.isFeedback = position.getKind() == ItemKind.VERTEX_OUTPUT
+                    && graph.findFeedbackStage(position.getVertexName()).isPresent();
         }
 
         void requestLoad(int targetPartitionId) {
@@ -243,7 +252,10 @@ public final class OutboxSender {
                 }
             }
             long limit = Math.min(
-                    MAX_QUEUE_LIMIT, Math.max(OutboxTable.MIN_QUEUE_LIMIT, (long) recentItemCount) + stalledCount);
+                    MAX_QUEUE_LIMIT,
+                    Math.max(isFeedback ? MIN_FEEDBACK_QUEUE_LIMIT : OutboxTable.MIN_QUEUE_LIMIT, (long)
+                                    recentItemCount)
+                            + stalledCount);
             if (progress.getChannelsCount() > earlierChannelCount
                     || limit > OutboxTable.readQueue(state, position).getMaxItemCount()) {
                 progress.addQueuesBuilder().setPosition(position).setMaxItemCount(limit);

@@ -48,7 +48,7 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
     private static final int MAX_ROUTING_BYTES = 4096;
 
     /** A load keeps the bodies of its feedback only until the stage has run, so it may hold more of those. */
-    private static final int BODY_BYTES_PER_COUNTED_BYTE = 8;
+    private static final int BODY_BYTES_PER_COUNTED_BYTE = 4;
 
     private final EventLoop eventLoop;
     private final Graph<?> graph;
@@ -140,9 +140,6 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
         FeedbackInputs feedback = graph.findFeedbackStage(position.getVertexName())
                 .map(stage -> new FeedbackInputs(stage, keyedClients.apply(position.getVertexName())))
                 .orElse(null);
-        if (feedback != null) {
-            load.markFeedback();
-        }
         Function<UnaryOperator<StageCaller>, CompletableFuture<List<RoutedItems>>> task =
                 callerDecorator -> load.routeItems((int) (endSequence - startSequence), index -> {
                     UnaryOperator<StageCaller> decorator =

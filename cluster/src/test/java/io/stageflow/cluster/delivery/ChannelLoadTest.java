@@ -25,7 +25,7 @@ class ChannelLoadTest {
                 .toList();
         List<Runnable> completions = new ArrayList<>();
         var loads = IntStream.range(0, 100)
-                .mapToObj(_ -> new ChannelLoad(memory)
+                .mapToObj(_ -> new ChannelLoad(memory, ChannelLoad.MAX_SIZE_BYTES)
                         .routeItems(
                                 results.size(),
                                 index -> new CompletableFuture<RoutedItems>()
