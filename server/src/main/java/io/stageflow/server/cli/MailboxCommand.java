@@ -3,6 +3,7 @@ package io.stageflow.server.cli;
 import io.stageflow.mail.backup.AccountMailboxes;
 import io.stageflow.mail.backup.StoredMailClient;
 import io.stageflow.mail.lifecycle.KeyShard;
+import io.stageflow.mail.mailbox.Filters;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.proto.MailboxImage;
 import io.stageflow.server.admin.AdminClient;
@@ -64,7 +65,7 @@ final class MailboxCommand {
         }
     }
 
-    @Command(name = "delete", description = "Erase all messages and folders of a mailbox. This is final.")
+    @Command(name = "delete", description = "Erase all messages, folders and scripts of a mailbox. This is final.")
     void deleteMailbox(
             @Mixin AdminOptions admin,
             @Parameters(paramLabel = "ADDRESS", description = "A user, or a mailbox without one.") String name,
@@ -114,10 +115,13 @@ final class MailboxCommand {
     }
 
     private static MailboxImage summarizeMailbox(StoredMailClient client, String name, boolean isKey) {
+        if (isKey && Filters.isForwardKey(name)) {
+            return client.summarizeMailbox(name);
+        }
         Optional<String> userMailbox = isKey ? Optional.empty() : client.findMailbox(name);
         MailboxImage mailbox = client.summarizeMailbox(userMailbox.orElseGet(
                 () -> isKey ? name.toLowerCase(Locale.ROOT) : new AccountMailboxes(client).findRecordedMailbox(name)));
-        if (userMailbox.isEmpty() && mailbox.getFoldersCount() == 0) {
+        if (userMailbox.isEmpty() && mailbox.getFoldersCount() == 0 && !mailbox.hasScripts()) {
             throw new UserError("there is no user or mailbox " + name);
         }
         return mailbox;

@@ -38,7 +38,7 @@ class FiltersTest {
                                 .map(user -> "user %s@example.test %s\n"
                                         .formatted(user, Crypt.crypt("secret", "$6$" + user)))
                                 .collect(Collectors.joining())
-                        + "alias team@example.test bob@example.test Carl@example.net\n");
+                        + "alias team@example.test bob@example.test Carl@example.net\nalias erased@example.test gus@example.test erased@example.net\n");
         cluster = new ProductionCluster(directory, """
                 directory.type = file
                 directory.file = users.txt
@@ -113,6 +113,9 @@ class FiltersTest {
         cluster.runManageSieve(
                 "bob", "PUTSCRIPT \"a\" \"redirect \\\"dora@example.net\\\"; keep;\"", "SETACTIVE \"a\"");
         awaitTrace(cluster.sendMessage(1, "team", "A large message\r\n".repeat(40_000) + "End"), "INBOX");
+        awaitTrace(cluster.sendMessage(1, "erased", "a"), "INBOX");
+        cluster.runCommand("mailbox delete --key Forward:erased@example.net --yes")
+                .assertResult(0, "Erased");
         cluster.killNodes(List.of(0, 1, 2));
         for (int nodeId = 0; nodeId < 3; nodeId++) {
             cluster.startNode(nodeId);
@@ -126,6 +129,7 @@ class FiltersTest {
                             .endsWith("\nEnd"))
                     .map(text -> text.lines().toList().get(1))
                     .containsExactlyInAnyOrder("RCPT TO:<carl@example.net>", "RCPT TO:<dora@example.net>");
+            assertThat(sink.transactions.poll(1, TimeUnit.SECONDS)).isNull();
         }
         assertThat(cluster.runCommand("mailbox list").output()).doesNotContain("example.net");
     }
