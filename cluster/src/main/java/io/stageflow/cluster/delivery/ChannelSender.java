@@ -53,6 +53,8 @@ final class ChannelSender {
      */
     private static final int FEEDBACK_SIZE_FACTOR = 6;
 
+    private static final Duration LOAD_RETRY_DELAY = Duration.ofMillis(250);
+
     /** A load of feedback that takes longer waits for a body that no node can read. */
     private static final long MAX_FEEDBACK_LOAD_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -147,7 +149,9 @@ final class ChannelSender {
                     loadItemCount = routed.isEmpty() ? 1 : load.estimateCapacity(MAX_LOAD_ITEM_COUNT);
                     addRecords(startSequence, items, routed);
                 },
-                _ -> {}); // The outbox's next scan loads the items again.
+                _ -> sender.environment
+                        .getEventLoop()
+                        .schedule(LOAD_RETRY_DELAY.toNanos(), () -> queue.requestLoad(targetPartitionId)));
     }
 
     void sendBatch(boolean isUrgent) {
