@@ -48,13 +48,23 @@ item would break, and the message would be invisible. That risk was not worth 7%
 
 ### Saturation
 
-Five nodes of 0.3 cores, 2,000 messages/s offered for 50 s, one run each, scripts first.
+Five nodes of 0.3 cores on a shared host, 2,000 messages/s offered to 4,000 mailboxes. Each row is one cluster, and each phase lasts 30 to 50 s.
+The JIT compiler still had 22% of the CPU, and every overloaded phase fails the benchmark's IMAP limit, also without scripts.
 
-SATURATION
+| Feedback channel | Goodput with a script in every mailbox | Without scripts | Oldest undelivered message, with scripts |
+|---|---|---|---|
+| Loads of 32 KiB, queue of 128 | 544/s, falling from 1,000 to 300 | 1,117/s | 7.0 s |
+| Loads of 192 KiB, queue of 1,024; host overloaded by other work | 431/s | 374/s | 2.9 s |
+| The same; scripts on, off and on | 687/s and 881/s | 1,508/s | 2.0 s and 3.1 s |
+
+A channel runs one load at a time, and a load waits for remote reads. In the first row, 45 items per load appear to have limited each partition;
+its full queue then rejects deliveries, and the writers lower their credits. Larger loads and a larger queue, which were changed together, ended those stalls.
+They did not clearly raise the goodput: the nodes use all their CPU, and a filtered message costs about twice as much as another.
+The profile names only 20% for the filter's own code and reads. The rest, presumably the second Raft operation, the query and the compiler, is not explained.
 
 ## The interpreter
 
-jSieve lacks `variables`, `imap4flags`, `copy` and `mailbox`, and its release has no limit on work. The grammar is 180 lines, so only regular
+jSieve lacks `variables`, `imap4flags`, `copy` and `mailbox`, and its release has no limit on work. The grammar is under 200 lines, so only regular
 expressions (RE2/J), the SMTP client and header encoding (Angus Mail) come from libraries. A test compares 66 conditions with Dovecot's `sieve-test`.
 
 The limit counts steps, because a starved node would otherwise turn a rule into `keep`. Fifteen scripts that were written to be slow gave these thread CPU times:
