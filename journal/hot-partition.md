@@ -57,6 +57,8 @@ applied twice as much as the others. 110 s of warm-up, 130 s at 3,500 legitimate
 | IMAP p99 afterwards | 30 s | 111 ms |
 
 At 7,000 messages/s, with a fifth for that mailbox and one node at a tenth of its CPU, the oldest unindexed message was 12 s old, and 99.8% had a summary.
+With all changes of this page and relays (6af64752), the cluster took 4,956 of 5,000 messages/s. The index was at most 5 s behind, IMAP's p99 was 156 ms, and the hot members inverted under half as much as the others.
+All of these runs fail the verdict on IMAP in their cold first phase.
 
 The changes were not timed one by one on nodes. By their counters: the members' query threads used 21 ms/s before and 19 after, for a mailbox that was about half as large again. The rest of the gain is the summaries' queries,
 because leaders hardly changed in either run. The hot members did not reach the limit of 15%, which only `MemberQueryTest` exercises.
