@@ -26,4 +26,4 @@ Outcomes that travel with the next round's requests would save about 13 µs, and
 ## Idle CPU
 
 Five idle nodes, two minutes after their start, used 2.4% of a core each: the event loop 1.3%, with 55 wake-ups a second, and the compilers 0.8%. Of the loop's time, heartbeats take a third, the admission tick a sixth and the Raft tick a seventh.
-Skipping the membership plan removes about 3% of it. The 1% needs longer intervals, and so slower failure detection. That was not built.
+Skipping the membership plan removes about 3% of it. The 1% seemed to need slower failure detection. [It does not](idle-nodes.md).
