@@ -27,3 +27,16 @@ Outcomes that travel with the next round's requests would save about 13 µs, and
 
 Five idle nodes, two minutes after their start, used 2.4% of a core each: the event loop 1.3%, with 55 wake-ups a second, and the compilers 0.8%. Of the loop's time, heartbeats take a third, the admission tick a sixth and the Raft tick a seventh.
 Skipping the membership plan removes about 3% of it. The 1% seemed to need slower failure detection. [It does not](idle-nodes.md).
+
+## Frames by method
+
+Twelve real nodes in a grid of 3 by 4, saturated at 330 messages/s each, with long rounds at the hops and data on tmpfs. Frames per node and second, with responses, for 30 s:
+
+| Witness checks and leader lookups | Raft | Commands and openings | Log appends | Heartbeats | Relays and leaders | Offloaded scoring | Queries | Body reads | Index |
+|---|---|---|---|---|---|---|---|---|---|
+| 60 | 55 | 51 | 51 | 39 | 33 | 25 | 19 | 17 | 12 |
+
+A leader submitted 6.7 operations with deliveries a second, 99.9% of the indexed items had a summary, and the p99 of deliveries was 2.4 s.
+
+The witness checks were a surprise. A request that runs as a query or a command started its check at once, although a first login and a `SELECT` of new mail run as commands.
+A loaded node now starts the check after the result, while most of these requests need none. A check that starts later proves the same. By the counts that saves up to 28 of the 362 frames, and costs a `STATUS` a round trip; it was not timed.

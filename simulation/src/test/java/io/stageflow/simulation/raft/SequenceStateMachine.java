@@ -8,6 +8,7 @@ import io.stageflow.core.graph.KeyValueTransaction;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each distinct operation id the next sequence number, and stores the operation. A query returns the last number.
@@ -78,6 +79,11 @@ final class SequenceStateMachine implements GroupStateMachine {
             state.put(Arrays.copyOf(operation, Long.BYTES), encodeNumber(sequence, operation.length));
         }
         return encodeNumber(sequence, Long.BYTES);
+    }
+
+    @Override
+    public byte @Nullable [] findAlternativeQuery(int groupId, KeyValueReader state, byte[] operation) {
+        return operation.length == 0 ? operation : null;
     }
 
     @Override

@@ -74,6 +74,31 @@ class WitnessQueryTest {
     /** The pause keeps the deposed leader from stepping down, and it answers before it can learn of its successor. */
     @Test
     void resultOfADeposedLeaderIsDiscarded() {
+        assertDeposedLeaderIsIgnored(WitnessQueryTest::startQuery);
+    }
+
+    @Test
+    void loadedSenderOfCommandsChecksOnlyTheResultsOfQueries() {
+        cluster.treatNodesAsLoaded();
+        for (int count = 0; count < 50; count++) {
+            byte[] operation = SequenceStateMachine.encodeNumber(++cluster.lastOperationId, 100);
+            var _ = awaitSequence(
+                    submitRequest(outsiderId, node -> node.groups().replicateOrQuery(GROUP_ID, operation, TIMEOUT)));
+        }
+        Function<RaftCluster.Node, CompletableFuture<byte[]>> query =
+                node -> node.groups().replicateOrQuery(GROUP_ID, new byte[0], TIMEOUT);
+        network.setNodeDelay(outsiderId, LINK_DELAY);
+        long startNanos = cluster.simulation.getNanoTime();
+
+        assertThat(awaitSequence(submitRequest(outsiderId, query))).isEqualTo(50);
+
+        assertThat(Duration.ofNanos(cluster.simulation.getNanoTime() - startNanos))
+                .isBetween(LINK_DELAY.multipliedBy(4), LINK_DELAY.multipliedBy(5));
+        network.clearFaults();
+        assertDeposedLeaderIsIgnored(query);
+    }
+
+    private void assertDeposedLeaderIsIgnored(Function<RaftCluster.Node, CompletableFuture<byte[]>> query) {
         followerIds.forEach(followerId -> blockLinks(leaderId, followerId));
         cluster.nodes.getMachine(leaderId).pause();
         long sequence = replicateOperation(followerIds.getFirst());
@@ -82,7 +107,7 @@ class WitnessQueryTest {
         assertThat(isLeader(leaderId)).isTrue();
         assertThat(cluster.nodes.getNode(outsiderId).groups().getLeaderHint(GROUP_ID))
                 .isEqualTo(leaderId);
-        assertThat(runQuery(outsiderId)).isEqualTo(sequence);
+        assertThat(awaitSequence(submitRequest(outsiderId, query))).isEqualTo(sequence);
     }
 
     /** Its vote for the new leader is gone with its disk, and only the deposed leader reaches it. */

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends operations and queries to the leaders of any groups. While a request is late, the router asks the group's other
@@ -275,10 +276,12 @@ public final class RequestRouter {
         if (request.kind.hasDeadline()) {
             message.setDeadline(route.leaderClock.convertDeadline(request.deadlineNanos));
         }
-        WitnessChecks.Check check = request.acceptsWitnesses && receiverId == request.targetId
-                ? witnessChecks.startCheck(route.groupId, receiverId)
-                : null;
-        message.setAcceptsWitnesses(check != null);
+        boolean canUseWitnesses = request.acceptsWitnesses && receiverId == request.targetId;
+        boolean defersCheck =
+                canUseWitnesses && request.kind == RequestKind.COMMAND_OR_QUERY && witnessChecks.shouldDeferCheck();
+        WitnessChecks.Check check =
+                canUseWitnesses && !defersCheck ? witnessChecks.startCheck(route.groupId, receiverId) : null;
+        message.setAcceptsWitnesses(check != null || defersCheck);
         Futures.handleResult(
                 context.environment,
                 context.rpc.call(
@@ -293,8 +296,18 @@ public final class RequestRouter {
                     }
                     if (response.attachments().isEmpty()) {
                         handleRefusal(route, request, attempt, response.message());
-                    } else if (check != null && response.message().hasWitnesses()) {
-                        confirmResult(route, request, attempt, check, response);
+                        return;
+                    }
+                    if (canUseWitnesses && request.kind == RequestKind.COMMAND_OR_QUERY) {
+                        witnessChecks.recordResult(response.message().hasWitnesses());
+                    }
+                    if (response.message().hasWitnesses()) {
+                        confirmResult(
+                                route,
+                                request,
+                                attempt,
+                                defersCheck ? witnessChecks.startCheck(route.groupId, receiverId) : check,
+                                response);
                     } else {
                         completeRequest(route, request, response);
                     }
@@ -307,10 +320,16 @@ public final class RequestRouter {
 
     /** If no witness confirms the result, the next attempt leaves the confirmation to the leader. */
     private void confirmResult(
-            Route route, Request request, int attempt, WitnessChecks.Check check, Packet<LeaderHint> response) {
+            Route route,
+            Request request,
+            int attempt,
+            WitnessChecks.@Nullable Check check,
+            Packet<LeaderHint> response) {
         Futures.handleResult(
                 context.environment,
-                check.confirmTerm(response.message().getWitnesses()),
+                check == null
+                        ? CompletableFuture.completedFuture(false)
+                        : check.confirmTerm(response.message().getWitnesses()),
                 isConfirmed -> {
                     if (isConfirmed) {
                         completeRequest(route, request, response);

@@ -27,6 +27,7 @@ final class WitnessChecks {
     private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(25).toNanos();
 
     private static final int NO_TERM = -1;
+    private static final double SMOOTHING = 0.02;
 
     private final RaftContext context;
     private final NodeReachability reachability;
@@ -34,9 +35,24 @@ final class WitnessChecks {
     /** By group id, the member to ask first. */
     private final Map<Integer, Integer> preferredWitnessIds = new HashMap<>();
 
+    private double witnessShare = 1;
+
     WitnessChecks(RaftContext context, NodeReachability reachability) {
         this.context = context;
         this.reachability = reachability;
+    }
+
+    /** Records whether a request that may run as a command needed a witness. */
+    void recordResult(boolean needsWitness) {
+        witnessShare += SMOOTHING * ((needsWitness ? 1 : 0) - witnessShare);
+    }
+
+    /**
+     * Whether such a request should start its check only when its result needs one. That costs a query a round trip,
+     * and saves a command two frames.
+     */
+    boolean shouldDeferCheck() {
+        return witnessShare < 0.5 && context.health.isLoaded(context.nodeId);
     }
 
     /** Asks a probable witness for its term. Returns null if this node can reach none. */
