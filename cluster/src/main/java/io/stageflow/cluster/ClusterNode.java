@@ -286,6 +286,11 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         return stopCheck.listObstacles(nodeId);
     }
 
+    /** See {@link StopCheck#reserveRestart}. Thread-safe. */
+    public CompletableFuture<List<String>> reserveRestart() {
+        return stopCheck.reserveRestart();
+    }
+
     /** Whether the copyset is complete here, and no damage to the message log awaits repair. */
     public boolean isCopysetIntact(int copysetId) {
         return isCopysetComplete(copysetId) && log.isIntact(copysetId);

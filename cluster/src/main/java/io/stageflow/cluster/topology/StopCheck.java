@@ -44,6 +44,9 @@ public final class StopCheck {
     /** By the node whose disk is to be given up. */
     private final Map<Integer, Verification> verifications = new HashMap<>();
 
+    /** The calls of {@link #reserveRestart} that are in progress or have succeeded. */
+    private int reservationCount;
+
     /** {@code storageVerifier} checks this node's files and then describes its condition. */
     public StopCheck(
             NodeEnvironment environment,
@@ -58,7 +61,13 @@ public final class StopCheck {
                 (_, request) -> storageVerifier
                         .apply(request.message())
                         .exceptionallyCompose(this::reportFailure)
-                        .thenApply(Packet::of));
+                        .thenApply(report -> Packet.of(addReservation(report))));
+    }
+
+    private StorageReport addReservation(StorageReport report) {
+        return reservationCount == 0 || report.hasStoreProblem()
+                ? report
+                : report.toBuilder().setStoreProblem("stopping").build();
     }
 
     private CompletableFuture<StorageReport> reportFailure(Throwable failure) {
@@ -79,6 +88,22 @@ public final class StopCheck {
         return CompletableFuture.completedFuture(nodeId)
                 .thenComposeAsync(
                         _ -> collectObstacles(nodeId, StorageRequest.getDefaultInstance(), TIMEOUT),
+                        environment.getEventLoop());
+    }
+
+    /**
+     * Like {@link #listObstacles} for this node, which must stop after an empty result. It reports that before it asks
+     * its partners, so two of them never both get that result. Thread-safe.
+     */
+    public CompletableFuture<List<String>> reserveRestart() {
+        return CompletableFuture.runAsync(() -> reservationCount++, environment.getEventLoop())
+                .thenCompose(_ -> listObstacles(environment.getNodeId()))
+                .whenCompleteAsync(
+                        (obstacles, failure) -> {
+                            if (failure != null || !obstacles.isEmpty()) {
+                                reservationCount--;
+                            }
+                        },
                         environment.getEventLoop());
     }
 

@@ -148,7 +148,7 @@ public final class NodeProcess {
         }
         stop.markFrontEndsStarted();
         new HistoryRoutes(environment, startedNode).addRoutes(services.adminServer(), operations);
-        restartRoutes.addRoutes(services.adminServer(), operations, environment.getLoadMonitor());
+        restartRoutes.addRoutes(services.adminServer(), operations, startedNode, environment.getLoadMonitor());
         int adminPort = services.adminServer().start();
         environment
                 .getMetrics()

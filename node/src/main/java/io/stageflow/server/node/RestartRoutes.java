@@ -3,6 +3,7 @@ package io.stageflow.server.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
+import io.stageflow.cluster.ClusterNode;
 import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.admin.NodeOperations;
@@ -11,21 +12,25 @@ import io.stageflow.server.config.Launcher;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 
-/** The routes of the admin API with which {@code cluster restart} restarts nodes. They check no safety condition. */
+/** The routes of the admin API with which {@code cluster restart} restarts nodes. */
 final class RestartRoutes {
     private static final String DESCRIBE_OPERATION = "describe-process";
     private static final String RESTART_OPERATION = "restart-process";
     private static final Duration VERSION_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Includes the node's wait for a silent partner. */
+    private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(6);
 
     private final String startId = UUID.randomUUID().toString();
     // At the start, because an upgrade replaces the jars of a running process.
     private final String build = BuildName.computeName();
     private final CountDownLatch restartRequest = new CountDownLatch(1);
 
-    void addRoutes(AdminServer server, NodeOperations operations, LoadMonitor monitor) {
+    void addRoutes(AdminServer server, NodeOperations operations, ClusterNode<?> node, LoadMonitor monitor) {
         operations.addOperation(
                 DESCRIBE_OPERATION,
                 includesInstalledBuild -> new ProcessInfo(
@@ -34,7 +39,7 @@ final class RestartRoutes {
                         Boolean.parseBoolean(includesInstalledBuild) ? readInstalledBuild() : null,
                         monitor.measureColdness(),
                         monitor.getLoad().cpuUtilization()));
-        operations.addOperation(RESTART_OPERATION, this::requestRestart);
+        operations.addOperation(RESTART_OPERATION, expectedStartId -> requestRestart(node, expectedStartId));
         server.addRoute("GET", "/nodes/process", exchange -> {
             boolean includesInstalledBuild = ControlRoutes.isFlagSet(exchange, "installed_build");
             return forwardRequest(
@@ -52,20 +57,23 @@ final class RestartRoutes {
                         operations,
                         RESTART_OPERATION,
                         AdminServer.getParameter(exchange, "start_id"),
-                        MonitoringRoutes.NODE_TIMEOUT));
+                        RESTART_TIMEOUT));
     }
 
     void awaitRestartRequest() throws InterruptedException {
         restartRequest.await();
     }
 
-    /** A repeated request names an earlier process, and changes nothing. */
-    private boolean requestRestart(String expectedStartId) {
-        boolean isCurrent = expectedStartId.equals(startId);
-        if (isCurrent) {
+    /** Returns the obstacles, or else starts the restart. A repeated request changes nothing, and has none. */
+    private List<String> requestRestart(ClusterNode<?> node, String expectedStartId) {
+        if (!expectedStartId.equals(startId) || restartRequest.getCount() == 0) {
+            return List.of();
+        }
+        List<String> obstacles = node.reserveRestart().join();
+        if (obstacles.isEmpty()) {
             restartRequest.countDown();
         }
-        return isCurrent;
+        return obstacles;
     }
 
     private static AdminServer.Response forwardRequest(

@@ -155,27 +155,27 @@ final class RollingRestart {
                         .toList());
     }
 
-    /** Each attempt checks again, so a request that is repeated later never relies on an old result. */
+    /** A step begins only if all its nodes can stop. Each then checks again, which excludes a concurrent command. */
     private List<String> requestRestartsIfSafe(Map<Integer, ProcessInfo> oldProcesses) throws InterruptedException {
         Map<Integer, ProcessInfo> pendingProcesses = new TreeMap<>(oldProcesses);
         pendingProcesses.keySet().removeAll(restartedNodeIds);
         List<String> obstacles =
                 GroupStopCheck.listObstacles(client, List.copyOf(pendingProcesses.keySet()), /* keepsDisks= */ true);
-        if (obstacles.isEmpty()) {
-            for (Map.Entry<Integer, ProcessInfo> entry : pendingProcesses.entrySet()) {
-                client.sendRequest(
-                        "POST",
-                        "/nodes/restart",
-                        Map.of(
-                                "id",
-                                entry.getKey(),
-                                "start_id",
-                                entry.getValue().startId()),
-                        Boolean.class);
-                restartedNodeIds.add(entry.getKey());
-            }
+        if (!obstacles.isEmpty()) {
+            return obstacles;
         }
-        return obstacles;
+        for (Map.Entry<Integer, ProcessInfo> entry : pendingProcesses.entrySet()) {
+            String[] refusals = client.sendRequest(
+                    "POST",
+                    "/nodes/restart",
+                    Map.of("id", entry.getKey(), "start_id", entry.getValue().startId()),
+                    String[].class);
+            if (refusals.length > 0) {
+                return List.of(refusals);
+            }
+            restartedNodeIds.add(entry.getKey());
+        }
+        return List.of();
     }
 
     /** Lists the restarted nodes that could not yet serve {@code loadFactor} times the load of {@code warmNodeIds}. */

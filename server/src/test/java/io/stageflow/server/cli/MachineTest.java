@@ -3,8 +3,10 @@ package io.stageflow.server.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.config.Launcher;
 import io.stageflow.server.config.MachineSettings;
+import io.stageflow.server.node.ProcessInfo;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Three supervised machines on loopback addresses. The first has the nodes 0 and 1. */
 class MachineTest {
@@ -112,6 +116,22 @@ class MachineTest {
                 .hasSize(2);
     }
 
+    /** Two commands can both pass their own check before either node stops. */
+    @Test
+    void refusesToRestartThePartnerOfARestartingNode() throws Exception {
+        try (AdminClient client = createAdminClient()) {
+            String firstStartId = fetchStartId(client, 2);
+            String secondStartId = fetchStartId(client, 3);
+
+            assertThat(requestRestart(client, 2, firstStartId)).hasToString("[]");
+            assertThat(requestRestart(client, 3, secondStartId).toString()).contains("nodeId=2", "stopping");
+            assertThat(requestRestart(client, 2, firstStartId)).hasToString("[]");
+            awaitHealthyCluster();
+            assertThat(fetchStartId(client, 2)).isNotEqualTo(firstStartId);
+            assertThat(fetchStartId(client, 3)).isEqualTo(secondStartId);
+        }
+    }
+
     @Test
     void failsHealthChecksButServesClientsBeforeItStops() throws Exception {
         ProcessHandle process = findProcess(1);
@@ -141,6 +161,20 @@ class MachineTest {
                 .isEqualTo(401);
         assertThat(fetchStatusCode("POST", "http://127.0.37.1:19030/nodes/restart?id=0&start_id=any"))
                 .isEqualTo(401);
+    }
+
+    private static AdminClient createAdminClient() throws IOException {
+        return CommandLine.populateCommand(new AdminOptions(), "--config=" + directory.resolve("0.conf"))
+                .createClient();
+    }
+
+    private static String fetchStartId(AdminClient client, int nodeId) throws InterruptedException {
+        return client.sendRequest("GET", "/nodes/process", Map.of("id", nodeId), ProcessInfo.class)
+                .startId();
+    }
+
+    private static Object requestRestart(AdminClient client, int nodeId, String startId) throws InterruptedException {
+        return client.sendRequest("POST", "/nodes/restart", Map.of("id", nodeId, "start_id", startId), Object.class);
     }
 
     private static int fetchStatusCode(String method, String url) throws IOException, InterruptedException {

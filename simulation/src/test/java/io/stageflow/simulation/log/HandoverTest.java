@@ -55,11 +55,27 @@ class HandoverTest {
     }
 
     @Test
+    void partnersNeverBothReserveARestart() {
+        cluster.waitUntil(() -> cluster.runCall(node -> node.checkRestart(1)).isEmpty());
+        var first = cluster.startCall(1, ClusterNode::reserveRestart);
+        var second = cluster.startCall(2, ClusterNode::reserveRestart);
+        assertThat(cluster.simulation.awaitResult(first)).isNotEmpty().allMatch(text -> text.startsWith("nodeId=2"));
+        assertThat(cluster.simulation.awaitResult(second)).isNotEmpty().allMatch(text -> text.startsWith("nodeId=1"));
+
+        assertThat(reserveRestart(1)).as("obstacles after both refusals").isEmpty();
+        assertThat(reserveRestart(2)).isNotEmpty().allMatch(obstacle -> obstacle.matches("nodeId=1 .*: stopping"));
+    }
+
+    @Test
     void nodesDoNotWaitIfAllOfThemStop() {
         beginHandover(List.of(0, 1, 2));
         cluster.simulation.advanceTime(Duration.ofMillis(500));
 
         assertThat(cluster.machines.listRunningNodes()).allMatch(ClusterNode::isHandoverComplete);
+    }
+
+    private List<String> reserveRestart(int nodeId) {
+        return cluster.simulation.awaitResult(cluster.startCall(nodeId, ClusterNode::reserveRestart));
     }
 
     private void beginHandover(List<Integer> nodeIds) {
