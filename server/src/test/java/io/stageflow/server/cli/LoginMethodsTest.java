@@ -54,7 +54,7 @@ class LoginMethodsTest {
     @BeforeAll
     static void startCluster() throws Exception {
         key = new RSAKeyGenerator(2048).keyID("first").generate();
-        issuer = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+        issuer = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         issuer.createContext("/keys", exchange -> {
             try (exchange) {
                 exchange.sendResponseHeaders(200, 0);
