@@ -31,6 +31,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [A starved node does its irreplaceable work first](irreplaceable-work-first.md)
 - [Reading from two copies in proportion to their speed](replica-selection.md)
 - [Which threads run first on a saturated node](thread-priorities.md)
+- [Thresholds of the slow-node controllers](slow-node-thresholds.md)
 
 ## Graphs
 
@@ -38,6 +39,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [A second application, and tracing](application-api.md)
 - [Changing a keyed stage, and exceptions in one](stage-versions.md)
 - [Deduplication and order](deduplication.md)
+- [Fallbacks after a split (GF1)](split-repeats-released-outputs.md)
 
 ## Cluster
 
@@ -57,6 +59,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Rebuilding a replica that differs](rebuilding-divergent-replicas.md)
 - [Followers that store the leader's writes](copied-writes.md)
 - [Fewer frames and fsyncs per Raft entry](follower-batching.md)
+- [Stopping and restarting nodes under load](graceful-stop.md)
 
 ## Storage
 
@@ -71,6 +74,8 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Erasure, and work that grows with stored mail](stored-mail-growth.md)
 - [Writing bodies past the page cache](direct-writes.md)
 - [Imports compare the Maildir with a record of its files](imported-files.md)
+- [Evicting archived records from the nodes](archive-eviction.md)
+- [Internal bounds and rare cases of the message log](log-rules.md)
 
 ## Mailboxes and IMAP
 
@@ -92,6 +97,8 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Mod-sequences, and flags without records](mod-sequences.md)
 - [Sorting and threading on the server](sort-and-thread.md)
 - [COPY, MOVE and RENAME of INBOX are recorded](recorded-transfers.md)
+- [Bulk commands, downloads and uploads](bulk-commands.md)
+- [Sieve filters and outbound mail](filters.md)
 
 ## Accounts and scoring
 
@@ -115,6 +122,8 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Removing expunged mail from the index](index-expunges.md)
 - [Word boundaries in search](search-word-boundaries.md)
 - [Summaries: one parse for the score and the index](summaries.md)
+- [The busiest partition, and lost summaries](hot-partition.md)
+- [Copying the search index](index-copies.md)
 
 ## Capacity
 
@@ -129,6 +138,8 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [What breaks first](scale-limits.md)
 - [Multi-core nodes](multi-core-nodes.md)
 - [What stands in the way of cheaper replication](between-nodes.md)
+- [CPU from the connection to the 250](front-end-cost.md)
+- [Idle nodes](idle-nodes.md)
 
 ## Measurement
 
@@ -142,6 +153,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [What each mechanism is worth](ablation.md)
 - [Slow nodes and cluster size on separate machines](separate-machines.md)
 - [Comparing the example with Kafka](kafka-comparison.md)
+- [Details of the benchmarks' method](benchmark-method.md)
 
 ## Testing
 
