@@ -40,3 +40,18 @@ A leader submitted 6.7 operations with deliveries a second, 99.9% of the indexed
 
 The witness checks were a surprise. A request that runs as a query or a command started its check at once, although a first login and a `SELECT` of new mail run as commands.
 A loaded node now starts the check after the result, while most of these requests need none. A check that starts later proves the same. By the counts that saves up to 28 of the 362 frames, and costs a `STATUS` a round trip; it was not timed.
+
+## The second attempt
+
+The goal was 40% of the fifth of a node that Raft, mailbox state and peers take among 300 nodes, or 8 points. **About 5 are expected, and none is measured at that size.** A frame is priced at 75 µs, from that run's profile.
+
+| Change | Points of a node's CPU among 300 | Basis |
+|---|---|---|
+| [Hops that follow long rounds](linger.md#hops-that-follow-long-rounds) | 1 to 1.8 | 14 operations a second then; 3.5 to 6.7 in smaller clusters now |
+| [Fewer and cheaper reads of the store](state-store-cost.md#cold-reads-on-300-nodes) | About 1 | Profile; the iterator was timed |
+| Periodic work, [which grew with the cluster](delivery-relay.md#moving-leaders-among-1000-nodes) | 0.8, and about 4 among 1,000 | Profile |
+| One request for a first login, and deferred witness checks | 0.8 | Counts. Both depend on sessions that write, as the benchmark's do |
+| One relay per row that follows a moved leader | Under 0.5 | Simulation |
+
+What remains has no large part: sending and receiving take 3.5 points, flushes and compactions 2.2, and ten kinds of frames each have under a fifth of all.
+An append-only store was not built. It could save at most the 3.3 points of inserts, flushes and compactions, less its own index.

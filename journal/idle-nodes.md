@@ -45,3 +45,19 @@ Processes that share a CPU wake up together, which lowers both columns. Alone on
 In the simulation, all leaders of a node without power were replaced after a mean of 1,611 ms, whether the cluster was idle or not. Behind a slow network it took 643 ms against 688.
 
 The gains of the single changes were not measured. A starved node gains only the shared timers: it is never idle.
+
+## A tenth of peak
+
+**The target of 14% is missed.** Three one-core nodes of each build got 111 `inbound` messages/s each with readers, after 130 s at 250. One node of each build shared a CPU, and the data was on a disk.
+The rate is a tenth of b4d3e84c's published peak; this run measured none. One period of 30 s, in percent of a core:
+
+| | b4d3e84c | Now, with all other changes since |
+|---|---|---|
+| All threads | 27.2 | 23.9 |
+| Without the compilers, which had not finished | 19.8 | 17.9 |
+| The event loop; its wake-ups per second | 11.9; 1,019 | 11.4; 962 |
+| Both logs' threads; their fsyncs per second | 1.9; 162 | 1.8; 159 |
+| Writes to peers per second | 587 | 355 |
+
+The event loop wakes up nine times per message, for 120 µs each, and no part of its profile exceeds a sixth. Cycles would merge those wake-ups, but an IMAP command then takes 50 ms instead of 10, which is the whole limit at this load.
+Nothing was changed for this case.
