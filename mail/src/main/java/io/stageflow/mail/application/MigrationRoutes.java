@@ -5,24 +5,28 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sun.net.httpserver.HttpExchange;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.imapsource.ImapAccount;
+import io.stageflow.mail.imapsource.ImapSource;
 import io.stageflow.mail.maildir.ExportRun;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.ImportRun;
+import io.stageflow.mail.maildir.MailboxImporter;
 import io.stageflow.mail.maildir.MaildirExporter;
-import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.maildir.TransferProgress;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.admin.NodeOperations;
+import io.stageflow.server.config.Json;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
-/** The admin routes that import and export Maildirs. They reach only files below {@code rootDirectory}. */
+/** The admin routes that import and export mailboxes. They reach only files below {@code rootDirectory}. */
 public record MigrationRoutes(
         Path rootDirectory,
         GraphRuntime<Envelope> runtime,
@@ -35,7 +39,17 @@ public record MigrationRoutes(
 
     private static final Duration RUN_TIMEOUT = Duration.ofMinutes(2);
 
-    /** The response; {@code directory} is the absolute path on the node. */
+    /** The route of {@link ImapImport}, whose password must not be in a URL. */
+    public static final String IMAP_IMPORT_PATH = "/mailbox/import-imap";
+
+    /** The JSON body of one call of an import from an IMAP server. */
+    public record ImapImport(String address, String runId, ImportOptions options, ImapAccount account) {}
+
+    private interface ImportCall {
+        TransferProgress runImport(MailboxImporter importer) throws IOException, InterruptedException;
+    }
+
+    /** The response; {@code directory} is the absolute path on the node, or the IMAP account. */
     public record Result(String directory, TransferProgress progress) {}
 
     MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime, UserDirectory directory, boolean canSend) {
@@ -52,6 +66,10 @@ public record MigrationRoutes(
         server.addRoute("POST", "/mailbox/import", exchange -> {
             operations.requireSlots();
             return transferMailbox(exchange, true);
+        });
+        server.addBinaryRoute(IMAP_IMPORT_PATH, request -> {
+            operations.requireSlots();
+            return Json.MAPPER.writeValueAsBytes(importFromImap(Json.MAPPER.readValue(request, ImapImport.class)));
         });
         server.addRoute("POST", "/mailbox/export", exchange -> transferMailbox(exchange, false));
     }
@@ -77,17 +95,39 @@ public record MigrationRoutes(
                 : defaultValue;
     }
 
-    /** Equal requests with a {@code run_id} share a run. Without that run, a call checks all folders again. */
+    private Result importFromImap(ImapImport request) throws InterruptedException {
+        String mailbox = findMailbox(request.address());
+        BooleanSupplier mayContinue = startDeadline();
+        try (ImapSource source = new ImapSource(request.account())) {
+            return new Result(
+                    request.account().toString(),
+                    continueImport(
+                            mailbox,
+                            request.runId(),
+                            request.account(),
+                            request.options(),
+                            mayContinue,
+                            importer -> importer.importMailbox(source)));
+        } catch (IOException failure) {
+            throw new UserError(UserError.describeFailure(failure), failure);
+        }
+    }
+
+    /** Equal requests with a {@code runId} share a run. Without that run, a call checks all folders again. */
     private TransferProgress continueImport(
-            HttpExchange exchange, String mailbox, Path maildir, BooleanSupplier mayContinue)
+            String mailbox,
+            String runId,
+            Object source,
+            ImportOptions options,
+            BooleanSupplier mayContinue,
+            ImportCall call)
             throws IOException, InterruptedException {
-        String key = mailbox + "?" + exchange.getRequestURI().getRawQuery();
-        ImportRun run = getOption(exchange, "run_id", text -> text, "").isEmpty()
+        String key = List.of(mailbox, runId, source, options).toString();
+        ImportRun run = runId.isEmpty()
                 ? null
                 : Objects.requireNonNullElseGet(importsByQuery.asMap().remove(key), ImportRun::new);
-        TransferProgress progress = new MaildirImporter(runtime, mailbox, readImportOptions(exchange), mayContinue, run)
-                .setCanSend(canSend)
-                .importMailbox(maildir);
+        TransferProgress progress =
+                call.runImport(new MailboxImporter(runtime, mailbox, options, mayContinue, run).setCanSend(canSend));
         if (run != null && !progress.isComplete()) {
             importsByQuery.put(key, run);
         }
@@ -110,6 +150,19 @@ public record MigrationRoutes(
         return progress;
     }
 
+    private String findMailbox(String address) {
+        return directory
+                .findMailbox(address)
+                .join()
+                .orElseThrow(() -> new UserError("the directory has no user " + address));
+    }
+
+    /** Returns whether a request that starts now has time left. */
+    private static BooleanSupplier startDeadline() {
+        long startNanos = System.nanoTime();
+        return () -> System.nanoTime() - startNanos < REQUEST_NANOS;
+    }
+
     private AdminServer.Response transferMailbox(HttpExchange exchange, boolean isImport) throws InterruptedException {
         Path root = rootDirectory.toAbsolutePath().normalize();
         Path maildir =
@@ -118,20 +171,21 @@ public record MigrationRoutes(
             return AdminServer.Response.createError(
                     400, "maildir=" + maildir + " is outside migration.directory=" + root);
         }
-        String address = AdminServer.getParameter(exchange, "address");
-        String mailbox = directory
-                .findMailbox(address)
-                .join()
-                .orElseThrow(() -> new UserError("the directory has no user " + address));
-        long startNanos = System.nanoTime();
-        BooleanSupplier mayContinue = () -> System.nanoTime() - startNanos < REQUEST_NANOS;
+        String mailbox = findMailbox(AdminServer.getParameter(exchange, "address"));
+        BooleanSupplier mayContinue = startDeadline();
         try {
             return AdminServer.Response.createJson(
                     200,
                     new Result(
                             maildir.toString(),
                             isImport
-                                    ? continueImport(exchange, mailbox, maildir, mayContinue)
+                                    ? continueImport(
+                                            mailbox,
+                                            getOption(exchange, "run_id", text -> text, ""),
+                                            maildir,
+                                            readImportOptions(exchange),
+                                            mayContinue,
+                                            importer -> importer.importMailbox(maildir))
                                     : continueExport(exchange, mailbox, maildir, mayContinue)));
         } catch (IOException failure) {
             return AdminServer.Response.createError(400, UserError.describeFailure(failure));

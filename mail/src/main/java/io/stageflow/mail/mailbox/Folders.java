@@ -37,6 +37,12 @@ public final class Folders {
                         + encoder.encodeToString(run.group().getBytes(UTF_16BE)).replace('/', ',') + "-");
     }
 
+    /** Returns the name of a folder that another server spells in modified UTF-7, or unencoded. */
+    public static String convertSourceName(String sourceName) {
+        String name = normalizeInbox(sourceName);
+        return isValidName(name) || name.contains("\uFFFD") ? name : encodeName(name);
+    }
+
     /** Whether {@code name} is short enough, in modified UTF-7 and without an empty level. */
     public static boolean isValidName(String name) {
         return name.length() <= MAX_NAME_LENGTH

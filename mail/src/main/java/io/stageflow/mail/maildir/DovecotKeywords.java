@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.mailbox.Keywords;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -47,7 +48,7 @@ final class DovecotKeywords {
             }
         }
         reader.uidsByKeyword.values().removeIf(SequenceSet::isEmpty);
-        if (!reader.uidsByKeyword.keySet().stream().allMatch(name -> name.matches(MaildirFolder.KEYWORD_PATTERN))) {
+        if (!reader.uidsByKeyword.keySet().stream().allMatch(Keywords::isValidName)) {
             throw new IOException("Dovecot's index has a keyword that is not an atom of up to 100 characters");
         }
         return reader.uidsByKeyword;

@@ -11,9 +11,9 @@ import java.util.function.Consumer;
 /** Refuses an import whose result depends on what only the operator knows, unless an option says that. */
 record ImportApproval(MailboxClient client, ImportOptions options, ImportRun run) {
     private static final String CONFLICT_REMEDY = """
-            The Maildir was restored or is an older copy, or clients expunged these messages before this cluster's upgrade or restore. Use a current Maildir, or pass one of:
+            The source was restored or is an older copy, or clients expunged these messages before this cluster's upgrade or restore. Use a current source, or pass one of:
               --unknown-files import: adds them, even if a client has expunged them or another folder keeps a copy
-              --unknown-files skip: never adds them, and keeps every message that the Maildir lacks now""";
+              --unknown-files skip: never adds them, and keeps every message that the source lacks now""";
 
     /** Follows the comparison of all folders, and precedes every visible change of the mailbox. */
     void approveRun(Consumer<String> onWarning) throws IOException {
@@ -23,7 +23,7 @@ record ImportApproval(MailboxClient client, ImportOptions options, ImportRun run
         List<String> causes = new ArrayList<>();
         if (!run.undecidedNames.isEmpty()) {
             causes.add(
-                    "%d folders, such as folder=%s, have no earlier import in this mailbox. Pass --uid-validity keep if the Maildir has every message that clients have seen there. Pass --uid-validity new if it is a backup, or if a cluster has served it before a rebuild, a restore or a double loss."
+                    "%d folders, such as folder=%s, have no earlier import in this mailbox. Pass --uid-validity keep if the source has every message that clients have seen there. Pass --uid-validity new if it is a backup, or if a cluster has served it before a rebuild, a restore or a double loss."
                             .formatted(
                                     run.undecidedNames.size(),
                                     run.undecidedNames.iterator().next()));
@@ -52,7 +52,7 @@ record ImportApproval(MailboxClient client, ImportOptions options, ImportRun run
         run.comparisons.forEach((folder, comparison) -> {
             long messageCount = comparison.detachMessages(/* includesUnlisted= */ skipsFiles, isRolledBack);
             if (messageCount > 0) {
-                onWarning.accept("folder=%s keeps %d messages that the Maildir lacks. No import will expunge them."
+                onWarning.accept("folder=%s keeps %d messages that the source lacks. No import will expunge them."
                         .formatted(folder.name(), messageCount));
             }
         });

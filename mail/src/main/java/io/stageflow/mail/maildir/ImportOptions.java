@@ -6,13 +6,13 @@ package io.stageflow.mail.maildir;
  * @param assumesExpunges whether a listed UID without a file counts as expunged even if Dovecot's index does not say so
  */
 public record ImportOptions(UidValidity uidValidity, boolean assumesExpunges, UnknownFiles unknownFiles) {
-    /** What happens if the Maildir went backwards since an earlier import: see {@link SourceComparison}. */
+    /** What happens if the source went backwards since an earlier import: see {@link SourceComparison}. */
     public enum UnknownFiles {
         /** The import changes nothing, and lists them. */
         REFUSE,
-        /** They get new UIDs, and the mailbox follows the Maildir. */
+        /** They get new UIDs, and the mailbox follows the source. */
         IMPORT,
-        /** No run imports them, and the messages that the Maildir lacks now stay. */
+        /** No run imports them, and the messages that the source lacks now stay. */
         SKIP
     }
 

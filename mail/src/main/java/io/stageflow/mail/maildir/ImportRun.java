@@ -1,5 +1,8 @@
 package io.stageflow.mail.maildir;
 
+import io.stageflow.mail.maildir.ImportSource.Folder;
+import io.stageflow.mail.maildir.ImportSource.Identity;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,13 +14,16 @@ import org.jspecify.annotations.Nullable;
 public final class ImportRun {
     final Set<String> errors = new LinkedHashSet<>();
     /** The folders that were imported, or have failed. */
-    final Set<MaildirFolder> finishedFolders = new HashSet<>();
+    final Set<Folder> finishedFolders = new HashSet<>();
     /** The ids of the folders whose earlier messages still need the changes of their source. */
-    final Map<MaildirFolder, Integer> resumedFolderIds = new LinkedHashMap<>();
+    final Map<Folder, Integer> resumedFolderIds = new LinkedHashMap<>();
 
-    final Set<MaildirFolder> comparedFolders = new HashSet<>();
+    /** What this run has last read of each folder. */
+    final Map<Folder, Identity> identities = new HashMap<>();
+
+    final Set<Folder> comparedFolders = new HashSet<>();
     /** For the folders that had been imported before this run. */
-    final Map<MaildirFolder, SourceComparison> comparisons = new LinkedHashMap<>();
+    final Map<Folder, SourceComparison> comparisons = new LinkedHashMap<>();
     /** The names of the folders whose first import needs a choice of UIDVALIDITY. */
     final Set<String> undecidedNames = new LinkedHashSet<>();
 
@@ -28,5 +34,5 @@ public final class ImportRun {
 
     final Set<Integer> targetFolderIds = new HashSet<>();
     final Set<String> subscribedNames = new HashSet<>();
-    boolean hasSourceFiles;
+    boolean hasSourceMessages;
 }

@@ -6,6 +6,7 @@ import io.stageflow.mail.mailbox.ImportProgresses;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.client.ImportCommands;
 import io.stageflow.mail.mailbox.client.MailboxClient;
+import io.stageflow.mail.maildir.ImportSource.Folder;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.ImportProgress;
@@ -25,24 +26,30 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Finds what earlier imports made of each folder of a Maildir, although it has since been renamed on either side, or
+ * Finds what earlier imports made of each folder of a source, although it has since been renamed on either side, or
  * deleted here.
  */
 final class ImportTargets {
     /** {@code folderId} is 0 if a client has deleted the folder. */
     record EarlierImport(int folderId, long lastSourceUid) {}
 
+    interface GuidReader {
+        String readGuid(Folder source) throws IOException;
+    }
+
     private final MailboxClient client;
-    private final Map<String, MaildirFolder> sourcesByName = new HashMap<>();
+    private final GuidReader guidReader;
+    private final Map<String, Folder> sourcesByName = new HashMap<>();
     private final Map<FolderEntry, ImportProgress> progressByFolder = new LinkedHashMap<>();
-    private final Map<MaildirFolder, String> guidsBySource = new HashMap<>();
+    private final Map<Folder, String> guidsBySource = new HashMap<>();
     /** The folders that lacked the name of their source before this call, whose renames move subfolders too. */
     private final Set<Integer> idsWithOtherNames;
 
     private List<ImportProgress> deletedImports = List.of();
 
-    ImportTargets(MailboxClient client, List<MaildirFolder> sources) {
+    ImportTargets(MailboxClient client, List<Folder> sources, GuidReader guidReader) {
         this.client = client;
+        this.guidReader = guidReader;
         sources.forEach(source -> sourcesByName.put(source.name(), source));
         readProgress();
         idsWithOtherNames = progressByFolder.entrySet().stream()
@@ -71,6 +78,33 @@ final class ImportTargets {
                 .map(found -> new EarlierImport(
                         found.getFolderId(),
                         Objects.requireNonNull(progressByFolder.get(found)).getLastSourceUid()));
+    }
+
+    /**
+     * Fails if {@code source}, which has no earlier import, may be an imported folder with another name or UIDVALIDITY.
+     */
+    void requireNewSource(ImportProgress source) throws IOException {
+        String guid = source.getSourceId();
+        for (Map.Entry<FolderEntry, ImportProgress> entry : progressByFolder.entrySet()) {
+            ImportProgress progress = entry.getValue();
+            String name = entry.getKey().getName();
+            if (progress.getLastSourceUid() == 0) {
+                continue;
+            }
+            if (progress.getSourceUidValidity() != source.getSourceUidValidity()) {
+                if (guid.isEmpty()
+                        ? getSourceName(entry).equals(source.getSourceName())
+                        : containsGuid(progress, guid)) {
+                    throw new IOException(
+                            "its UIDVALIDITY has changed from %d to %d since the import into folder=%s, so its UIDs no longer identify those messages. To import it anew, delete that folder here, or for INBOX and Junk the mailbox."
+                                    .formatted(progress.getSourceUidValidity(), source.getSourceUidValidity(), name));
+                }
+            } else if (guid.isEmpty() && !sourcesByName.containsKey(getSourceName(entry))) {
+                throw new IOException(
+                        "it may be the renamed source of folder=%s, which has the same UIDVALIDITY. If so, give that folder the same name here. Otherwise delete it here."
+                                .formatted(name));
+            }
+        }
     }
 
     private Optional<FolderEntry> findFolderOfFormerName(ImportProgress source, String guid) throws IOException {
@@ -152,7 +186,7 @@ final class ImportTargets {
                     .setNewName(unusedName)
                     .setExcludesDescendants(true))) {
                 onWarning.accept(
-                        "folder=%s was renamed to folder=%s, because another folder of the Maildir has taken its name."
+                        "folder=%s was renamed to folder=%s, because another folder of the source has taken its name."
                                 .formatted(name, unusedName));
                 readProgress();
                 return name;
@@ -172,10 +206,10 @@ final class ImportTargets {
 
     private boolean hasUnmovedDescendant(FolderEntry parent) {
         return progressByFolder.entrySet().stream().anyMatch(entry -> {
-            MaildirFolder source = sourcesByName.get(entry.getKey().getName());
+            Folder source = sourcesByName.get(entry.getKey().getName());
             return source != null
                     && source.name().startsWith(parent.getName() + "/")
-                    && containsGuid(entry.getValue(), guidsBySource.computeIfAbsent(source, ImportTargets::readGuid));
+                    && containsGuid(entry.getValue(), guidsBySource.computeIfAbsent(source, this::readGuid));
         });
     }
 
@@ -223,30 +257,29 @@ final class ImportTargets {
     }
 
     /** Returns {@code sources} with the renamed ones first, because a rename would also move new subfolders. */
-    List<MaildirFolder> orderSources(List<MaildirFolder> sources) {
-        Map<Boolean, List<MaildirFolder>> sourcesByIsRenamed =
+    List<Folder> orderSources(List<Folder> sources) {
+        Map<Boolean, List<Folder>> sourcesByIsRenamed =
                 sources.stream().collect(Collectors.partitioningBy(this::isRenamed));
         return Stream.of(true, false)
                 .flatMap(isRenamed -> sourcesByIsRenamed.getOrDefault(isRenamed, List.of()).stream())
                 .toList();
     }
 
-    private boolean isRenamed(MaildirFolder source) {
+    private boolean isRenamed(Folder source) {
         return progressByFolder.entrySet().stream()
                 .anyMatch(entry -> !getSourceName(entry).equals(source.name())
-                        && containsGuid(
-                                entry.getValue(), guidsBySource.computeIfAbsent(source, ImportTargets::readGuid)));
+                        && containsGuid(entry.getValue(), guidsBySource.computeIfAbsent(source, this::readGuid)));
     }
 
     /** Returns the source of the mailbox's folder {@code name}, unless that is the one with {@code guid}. */
-    Optional<MaildirFolder> findRenamedSource(String name, String guid) {
+    Optional<Folder> findRenamedSource(String name, String guid) {
         return progressByFolder.entrySet().stream()
                 .filter(entry -> entry.getKey().getName().equals(name))
                 .map(Map.Entry::getValue)
                 .filter(progress -> !progress.getSourceId().isEmpty() && !containsGuid(progress, guid))
                 .flatMap(progress -> sourcesByName.values().stream()
                         .filter(source ->
-                                containsGuid(progress, guidsBySource.computeIfAbsent(source, ImportTargets::readGuid))))
+                                containsGuid(progress, guidsBySource.computeIfAbsent(source, this::readGuid))))
                 .findFirst();
     }
 
@@ -256,16 +289,16 @@ final class ImportTargets {
                         || progress.getSourceGuid().equals(guid));
     }
 
-    private static String readGuid(MaildirFolder source) {
+    private String readGuid(Folder source) {
         try {
-            return new UidList(source.directory()).getGuid();
+            return guidReader.readGuid(source);
         } catch (IOException _) {
             // The import of that folder reports the failure.
             return "";
         }
     }
 
-    /** Whether a folder with {@code progress} belongs to another Maildir, or to another folder of this one. */
+    /** Whether a folder with {@code progress} belongs to another source, or to another folder of this one. */
     boolean hasOtherSource(ImportProgress progress, ImportProgress source) {
         return progress.getSourceUidValidity() != 0
                 && !(ImportProgresses.isEmptyImport(progress, source.getSourceName())
@@ -275,7 +308,7 @@ final class ImportTargets {
                                 && sourcesByName.containsKey(progress.getSourceName())));
     }
 
-    /** Returns the folders that had imported from a Maildir before this call. */
+    /** Returns the folders that had imported from a source before this call. */
     List<FolderEntry> listImportedFolders() {
         return List.copyOf(progressByFolder.keySet());
     }
@@ -303,8 +336,8 @@ final class ImportTargets {
     }
 
     private boolean hasGuid(String sourceName, String guid) throws IOException {
-        MaildirFolder source = sourcesByName.get(sourceName);
-        return source != null && new UidList(source.directory()).getGuid().equals(guid);
+        Folder source = sourcesByName.get(sourceName);
+        return source != null && guidReader.readGuid(source).equals(guid);
     }
 
     /** Earlier versions of the stage recorded no name. */

@@ -3,6 +3,7 @@ package io.stageflow.mail.maildir;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.StoredMessage;
@@ -19,7 +20,6 @@ import java.util.stream.Stream;
 record MaildirFolder(String name, Path directory) {
     static final int MAX_KEYWORD_COUNT = 26;
 
-    static final String KEYWORD_PATTERN = "[!-~&&[^(){%*\"\\\\\\]]]{1,100}";
     private static final String KEYWORDS_FILE = "dovecot-keywords";
 
     static String formatFlags(StoredMessage message, BitSet keywordNumbers) {
@@ -51,7 +51,7 @@ record MaildirFolder(String name, Path directory) {
     Map<Integer, String> readKeywords() throws IOException {
         Map<Integer, String> keywords = new TreeMap<>();
         for (String line : readLines(directory.resolve(KEYWORDS_FILE))) {
-            if (!line.matches("[0-9]{1,2} " + KEYWORD_PATTERN)) {
+            if (!line.matches("[0-9]{1,2} .*") || !Keywords.isValidName(line.split(" ", 2)[1])) {
                 throw new IOException(
                         "file=" + directory.resolve(KEYWORDS_FILE) + " has a line that is not a number and a keyword");
             }

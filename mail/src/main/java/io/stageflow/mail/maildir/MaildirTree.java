@@ -147,9 +147,8 @@ record MaildirTree(Path root) {
 
     /** Dovecot stores names in modified UTF-7, or with its option UTF-8 unencoded. */
     private static String decodeName(String storedName) {
-        String name = Folders.normalizeInbox(
+        return Folders.convertSourceName(
                 storedName.replace('.', '/').replace(ESCAPED_PERIOD, ".").replace("\\5c", "\\"));
-        return Folders.isValidName(name) || name.contains("\uFFFD") ? name : Folders.encodeName(name);
     }
 
     private static boolean isFolder(Path path) {

@@ -14,18 +14,19 @@ import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /** The identity and the content of a message file. */
-final class MessageFiles {
-    interface ChunkConsumer {
-        void acceptChunk(ByteBuffer chunk) throws IOException;
-    }
-
+public final class MessageFiles {
     private MessageFiles() {}
 
     /** Hashes the base name, which is unique and outlasts flag changes. The result is not 0. */
     static long computeFileId(Path file) {
         String baseName = MessageFileIndex.getBaseName(file.getFileName().toString());
         // The rename of an exported folder can change the UIDVALIDITY in its file names.
-        return hashText(ExportedFolder.isExportedFile(file) ? baseName.replaceFirst("V[0-9]+", "") : baseName) | 1;
+        return computeMessageId(ExportedFolder.isExportedFile(file) ? baseName.replaceFirst("V[0-9]+", "") : baseName);
+    }
+
+    /** Hashes a text that identifies a message of a source. The result is not 0. */
+    public static long computeMessageId(String text) {
+        return hashText(text) | 1;
     }
 
     /** Returns the content that an exported file of {@code message} has. */
@@ -41,7 +42,7 @@ final class MessageFiles {
      * Returns the size of the content. A bare LF becomes CRLF, as Dovecot serves it. An export has the exact bytes
      * already.
      */
-    static long readContent(Path file, ChunkConsumer consumer) throws IOException {
+    static long readContent(Path file, ImportSource.ChunkConsumer consumer) throws IOException {
         long sizeBytes = 0;
         boolean convertsBreaks = !ExportedFolder.isExportedFile(file);
         byte previous = 0;

@@ -12,7 +12,6 @@ import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -71,18 +70,24 @@ final class MessageMatcher {
      * Whether the mailbox has the content of {@code file}, whose source is imported into {@code folderId}. The same
      * source UID, size and date suffice, unless the record names another file.
      */
-    boolean hasMessage(int folderId, long sourceUid, Path file, boolean isOtherFileRecorded) throws IOException {
-        MessageDigest digest = DigestUtils.getSha256Digest();
-        long sizeBytes = MessageFiles.readContent(file, digest::update);
+    boolean hasMessage(int folderId, long sourceUid, ImportSource.Message file, boolean isOtherFileRecorded)
+            throws IOException {
+        long sizeBytes = file.readSizeBytes();
         List<Candidate> candidates = new ArrayList<>();
         Candidate own = importedMessages.get(new SourceUid(folderId, sourceUid));
         if (own != null && own.sizeBytes() == sizeBytes) {
-            if (!isOtherFileRecorded && own.receivedEpochSeconds() == ExportedFolder.readReceivedEpochSeconds(file)) {
+            if (!isOtherFileRecorded
+                    && own.receivedEpochSeconds() == file.readMetadata().getReceivedEpochSeconds()) {
                 return true;
             }
             candidates.add(own);
         }
         candidates.addAll(otherMessagesBySize.getOrDefault(sizeBytes, List.of()));
+        if (candidates.isEmpty()) {
+            return false;
+        }
+        MessageDigest digest = DigestUtils.getSha256Digest();
+        file.readContent(digest::update);
         byte[] fileDigest = digest.digest();
         for (Candidate candidate : candidates) {
             if (!digests.containsKey(candidate)) {

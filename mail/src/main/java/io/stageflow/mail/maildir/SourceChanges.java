@@ -34,7 +34,7 @@ final class SourceChanges {
     private final SequenceSet presentUids;
 
     /** The messages of {@code retainedUids}, which are source UIDs, are not expunged. */
-    SourceChanges(MailboxClient client, int folderId, SourceFolder source, SequenceSet retainedUids)
+    SourceChanges(MailboxClient client, int folderId, ImportSource.Listing source, SequenceSet retainedUids)
             throws IOException, InterruptedException {
         this.client = new MailboxClient(
                 client.keyedClient(),
@@ -44,12 +44,12 @@ final class SourceChanges {
         Map<FlagSet, Integer> flagIndexes = new LinkedHashMap<>();
         LongStream.Builder entries = LongStream.builder();
         presentUids = retainedUids.copy();
-        presentUids.addRange(source.uidList.getLastUid() + 1, Long.MAX_VALUE);
-        source.visitMessages(0, (uid, file) -> {
+        presentUids.addRange(source.getIdentity().lastUid() + 1, Long.MAX_VALUE);
+        source.visitMessages(0, (uid, message) -> {
             presentUids.add(uid);
-            if (file != null) {
+            if (message != null) {
                 entries.add((uid << FLAG_INDEX_BITS)
-                        + flagIndexes.computeIfAbsent(source.parseFlags(uid, file), _ -> flagIndexes.size()));
+                        + flagIndexes.computeIfAbsent(message.parseFlags(), _ -> flagIndexes.size()));
             }
             return true;
         });

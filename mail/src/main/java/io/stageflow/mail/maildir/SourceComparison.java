@@ -17,7 +17,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
- * Compares a folder of the Maildir with the record of its earlier imports, before a run changes the mailbox. Dovecot
+ * Compares a folder of the source with the record of its earlier imports, before a run changes the mailbox. A server
  * only adds UIDs above its last one. So a lower last UID, or an <em>unknown</em> file at a UID that the import has
  * passed, shows that the source went backwards, and what it lacks or has need not be a user's change.
  */
@@ -49,7 +49,7 @@ final class SourceComparison {
     }
 
     /** Returns false if the call must end. The files whose messages it has found are recorded even then. */
-    boolean compareFiles(SourceFolder source, Supplier<MessageMatcher> getMatcher, BooleanSupplier mayContinue)
+    boolean compareFiles(ImportSource.Listing source, Supplier<MessageMatcher> getMatcher, BooleanSupplier mayContinue)
             throws IOException, InterruptedException {
         boolean canRecord = records.isSupported();
         Long2LongMap recordedIds = records.readFileIds();
@@ -59,7 +59,7 @@ final class SourceComparison {
             if (file == null || uid > earlierImport.lastSourceUid()) {
                 return true;
             }
-            long fileId = MessageFiles.computeFileId(file);
+            long fileId = file.computeId();
             if (recordedIds.get(uid) == fileId) {
                 lastKnownUid = Math.max(lastKnownUid, uid);
                 return true;
@@ -73,7 +73,7 @@ final class SourceComparison {
             unknownUids.add(uid);
             hasReusedUid |= recordedIds.containsKey(uid);
             if (unknownFileLines.size() < MAX_LISTED_FILE_COUNT) {
-                unknownFileLines.add("\n  uid=%d file=%s".formatted(uid, file));
+                unknownFileLines.add("\n  uid=%d %s".formatted(uid, file.formatLocation()));
             }
             return true;
         });

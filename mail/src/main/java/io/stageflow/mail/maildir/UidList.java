@@ -47,6 +47,10 @@ final class UidList {
         }
     }
 
+    ImportSource.Identity getIdentity() {
+        return new ImportSource.Identity(uidValidity, guid, lastUid, hasFile);
+    }
+
     long getUidValidity() {
         return uidValidity;
     }
@@ -54,11 +58,6 @@ final class UidList {
     /** If not, no client knows the UIDVALIDITY. */
     boolean hasFile() {
         return hasFile;
-    }
-
-    /** Whether the folder has neither the file nor a message. */
-    boolean isBlank() {
-        return !hasFile && lastUid == 0;
     }
 
     /** Returns Dovecot's unique id of the folder, or an empty string. */

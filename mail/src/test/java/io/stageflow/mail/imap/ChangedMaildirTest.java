@@ -7,7 +7,7 @@ import io.stageflow.mail.mailbox.InterceptingClient;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.ImportOptions.UidValidity;
 import io.stageflow.mail.maildir.ImportOptions.UnknownFiles;
-import io.stageflow.mail.maildir.MaildirImporter;
+import io.stageflow.mail.maildir.MailboxImporter;
 import io.stageflow.mail.proto.MailboxCommand;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -172,7 +172,7 @@ class ChangedMaildirTest {
             return "";
         }));
 
-        new MaildirImporter(
+        new MailboxImporter(
                         fixture.createInterceptedRuntime(),
                         ImapFixture.USER,
                         TestImportOptions.selectOptions(maildir),
@@ -370,7 +370,7 @@ class ChangedMaildirTest {
     }
 
     private long importMaildir(ImportOptions options) throws Exception {
-        return new MaildirImporter(fixture.runtime, ImapFixture.USER, options, () -> true)
+        return new MailboxImporter(fixture.runtime, ImapFixture.USER, options, () -> true)
                 .importMailbox(maildir)
                 .messageCount();
     }

@@ -9,8 +9,8 @@ import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.ImportOptions.UidValidity;
+import io.stageflow.mail.maildir.MailboxImporter;
 import io.stageflow.mail.maildir.MaildirExporter;
-import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.maildir.TransferProgress;
 import io.stageflow.mail.proto.MailboxCommand;
 import java.io.IOException;
@@ -42,7 +42,7 @@ class MaildirTransferTest {
         try (ImapFixture first = new ImapFixture(directory.resolve("a"));
                 ImapFixture second = new ImapFixture(directory.resolve("b"))) {
             int[] remainingChecks = {1};
-            TransferProgress progress = new MaildirImporter(
+            TransferProgress progress = new MailboxImporter(
                             first.runtime,
                             ImapFixture.USER,
                             TestImportOptions.selectOptions(maildir),
@@ -168,7 +168,7 @@ class MaildirTransferTest {
     void renumbersMessagesThatAFolderInUseCannotKeep() throws Exception {
         try (ImapFixture fixture = new ImapFixture(directory.resolve("a"))) {
             Collections.nCopies(8, "\nearlier").forEach(fixture::deliverMessage);
-            assertThat(new MaildirImporter(
+            assertThat(new MailboxImporter(
                                     fixture.runtime,
                                     ImapFixture.USER,
                                     TestImportOptions.createOptions(UidValidity.KEEP, false),
@@ -415,7 +415,7 @@ class MaildirTransferTest {
 
     private static TransferProgress importAll(ImapFixture fixture, Path maildir, ImportOptions options)
             throws Exception {
-        return new MaildirImporter(fixture.runtime, ImapFixture.USER, options, () -> true).importMailbox(maildir);
+        return new MailboxImporter(fixture.runtime, ImapFixture.USER, options, () -> true).importMailbox(maildir);
     }
 
     private Path createMaildir() throws IOException {

@@ -13,8 +13,8 @@ import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.maildir.ExportRun;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.ImportRun;
+import io.stageflow.mail.maildir.MailboxImporter;
 import io.stageflow.mail.maildir.MaildirExporter;
-import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.maildir.TransferProgress;
 import io.stageflow.mail.proto.FolderImage;
 import io.stageflow.mail.proto.FolderSummary;
@@ -97,7 +97,7 @@ class RepeatedTransferTest {
         fixture.runtime.getKeyedClient().setStageVersion(4);
         ImportRun run = new ImportRun();
         int callCount = 1;
-        while (!new MaildirImporter(
+        while (!new MailboxImporter(
                         fixture.runtime, ImapFixture.USER, TestImportOptions.selectOptions(maildir), () -> false, run)
                 .importMailbox(maildir)
                 .isComplete()) {
@@ -463,7 +463,7 @@ class RepeatedTransferTest {
         }
         try (ImapFixture other = new ImapFixture(directory.resolve("other"))) {
             exportMailbox(() -> true);
-            new MaildirImporter(other.runtime, ImapFixture.USER, options, () -> true)
+            new MailboxImporter(other.runtime, ImapFixture.USER, options, () -> true)
                     .importMailbox(directory.resolve("export"));
             runCommand("RENAME Work Projects");
             runCommand("APPEND Projects {1+}\nb");
@@ -649,7 +649,7 @@ class RepeatedTransferTest {
                 .contains("dates");
 
         try (ImapFixture other = new ImapFixture(directory.resolve("other"))) {
-            new MaildirImporter(
+            new MailboxImporter(
                             other.runtime,
                             ImapFixture.USER,
                             TestImportOptions.selectOptions(directory.resolve("export")),
@@ -717,7 +717,7 @@ class RepeatedTransferTest {
     }
 
     private TransferProgress importExport(ImapFixture target) throws Exception {
-        return new MaildirImporter(
+        return new MailboxImporter(
                         target.runtime,
                         ImapFixture.USER,
                         TestImportOptions.selectOptions(directory.resolve("export")),
@@ -737,7 +737,7 @@ class RepeatedTransferTest {
         long messageCount = 0;
         for (int callCount = 0; callCount < 100; callCount++) {
             commandCount.set(0);
-            TransferProgress progress = new MaildirImporter(
+            TransferProgress progress = new MailboxImporter(
                             fixture.createInterceptedRuntime(),
                             ImapFixture.USER,
                             TestImportOptions.selectOptions(maildir),
@@ -754,7 +754,7 @@ class RepeatedTransferTest {
     }
 
     private TransferProgress importMaildir() throws Exception {
-        return new MaildirImporter(
+        return new MailboxImporter(
                         fixture.runtime, ImapFixture.USER, TestImportOptions.selectOptions(maildir), () -> true)
                 .importMailbox(maildir);
     }

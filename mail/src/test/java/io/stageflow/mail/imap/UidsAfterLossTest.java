@@ -10,7 +10,7 @@ import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.mailbox.client.MessageUploads;
 import io.stageflow.mail.maildir.ImportOptions.UidValidity;
-import io.stageflow.mail.maildir.MaildirImporter;
+import io.stageflow.mail.maildir.MailboxImporter;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
@@ -319,7 +319,7 @@ class UidsAfterLossTest {
     }
 
     private static void importMaildir(ImapFixture fixture, Path maildir, UidValidity choice) throws Exception {
-        new MaildirImporter(
+        new MailboxImporter(
                         fixture.runtime, ImapFixture.USER, TestImportOptions.createOptions(choice, false), () -> true)
                 .importMailbox(maildir);
     }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -129,7 +130,8 @@ final class MailboxCommand {
 
     @Command(
             name = "import",
-            description = "Import Dovecot Maildirs with their UIDs, flags and dates. Run it again to resume.")
+            description =
+                    "Import Dovecot Maildirs, or the accounts of an IMAP server, with their UIDs, flags and dates. Run it again to resume.")
     void importMailboxes(
             @Mixin MailboxTransfer transfer,
             @Option(
@@ -138,7 +140,7 @@ final class MailboxCommand {
                             defaultValue = "auto",
                             converter = UidValidityConverter.class,
                             description =
-                                    "keep: clients keep their caches; right only if the Maildir has every message that they have seen. new: they download everything again. auto, the default: new for an export of Stageflow, otherwise the earlier run's choice. A folder's first import needs keep or new.")
+                                    "keep: clients keep their caches; right only if the source has every message that they have seen. new: they download everything again. auto, the default: new for an export of Stageflow, otherwise the earlier run's choice. A folder's first import needs keep or new.")
                     ImportOptions.UidValidity uidValidity,
             @Option(
                             names = "--assume-expunged",
@@ -151,10 +153,19 @@ final class MailboxCommand {
                             defaultValue = "refuse",
                             converter = UnknownFilesConverter.class,
                             description =
-                                    "If the Maildir went backwards since an earlier import, as after its restore. refuse, the default: list the files, and change nothing. import: add them. skip: never add them, and keep the messages that the Maildir lacks.")
-                    ImportOptions.UnknownFiles unknownFiles)
+                                    "If the source went backwards since an earlier import, as after its restore. refuse, the default: list the files, and change nothing. import: add them. skip: never add them, and keep the messages that the source lacks.")
+                    ImportOptions.UnknownFiles unknownFiles,
+            @ArgGroup(exclusive = false, heading = "From an IMAP server:%n") @Nullable ImapSourceOptions imap)
             throws IOException, InterruptedException {
-        transfer.transferMailboxes(
+        if (imap != null) {
+            if (assumesExpunges) {
+                throw new UserError("--assume-expunged applies only to a Maildir");
+            }
+            transfer.transferMailboxes(
+                    "import", imap.createStep(new ImportOptions(uidValidity, false, unknownFiles), transfer.hasList()));
+            return;
+        }
+        transfer.transferMaildirs(
                 "import",
                 Map.of("uid_validity", uidValidity, "assume_expunged", assumesExpunges, "unknown_files", unknownFiles));
     }
@@ -167,7 +178,7 @@ final class MailboxCommand {
                             description = "Delete the exported messages and folders that the mailbox no longer has.")
                     boolean deletesObsoleteFiles)
             throws IOException, InterruptedException {
-        transfer.transferMailboxes("export", Map.of("delete", deletesObsoleteFiles));
+        transfer.transferMaildirs("export", Map.of("delete", deletesObsoleteFiles));
     }
 
     @Command(

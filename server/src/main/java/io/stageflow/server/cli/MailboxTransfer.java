@@ -27,6 +27,11 @@ import picocli.CommandLine.Parameters;
 
 /** The options and the client side of {@code mailbox import} and {@code mailbox export}. */
 final class MailboxTransfer {
+    /** Sends one of the requests that transfer a mailbox. */
+    interface Step {
+        MigrationRoutes.Result sendRequest(AdminClient client, Entry entry, String runId) throws InterruptedException;
+    }
+
     static final class Entry {
         @Parameters(index = "0", paramLabel = "ADDRESS", description = "The mailbox.")
         String address = "";
@@ -34,7 +39,8 @@ final class MailboxTransfer {
         @Parameters(
                 index = "1",
                 paramLabel = "MAILDIR",
-                description = "A directory on the node, below its migration.directory.")
+                description =
+                        "A directory on the node, below its migration.directory. With --from, the login on that server.")
         String maildir = "";
     }
 
@@ -59,21 +65,33 @@ final class MailboxTransfer {
             description = "Concurrent mailboxes of a list. Default: ${DEFAULT-VALUE}.")
     private int jobCount = 16;
 
+    boolean hasList() {
+        return source.listFile != null;
+    }
+
+    void transferMaildirs(String direction, Map<String, Object> options) throws IOException, InterruptedException {
+        transferMailboxes(direction, (client, entry, runId) -> {
+            Map<String, Object> parameters = new HashMap<>(options);
+            parameters.putAll(Map.of("address", entry.address, "maildir", entry.maildir, "run_id", runId));
+            return client.sendRequest("POST", "/mailbox/" + direction, parameters, MigrationRoutes.Result.class);
+        });
+    }
+
     /** {@code direction} is {@code import} or {@code export}. A failed mailbox of a list does not stop the others. */
-    void transferMailboxes(String direction, Map<String, Object> options) throws IOException, InterruptedException {
+    void transferMailboxes(String direction, Step request) throws IOException, InterruptedException {
         if (jobCount < 1) {
             throw new UserError("--jobs " + jobCount + ": expected at least 1");
         }
         try (AdminClient client = admin.createClient()) {
             if (source.listFile == null) {
-                transferMailbox(client, direction, options, source.entry);
+                transferMailbox(client, direction, request, source.entry);
                 return;
             }
             List<Entry> entries = readEntries(source.listFile);
             List<Future<Boolean>> results = new ArrayList<>();
             try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
                 entries.forEach(
-                        entry -> results.add(executor.submit(() -> tryTransfer(client, direction, options, entry))));
+                        entry -> results.add(executor.submit(() -> tryTransfer(client, direction, request, entry))));
             }
             long failureCount =
                     results.stream().filter(result -> !result.resultNow()).count();
@@ -100,7 +118,7 @@ final class MailboxTransfer {
             if (!addresses.add(fields[0].toLowerCase(Locale.ROOT))
                     || !maildirs.add(Path.of(fields[1]).normalize())) {
                 throw new UserError(
-                        "%s:%d: an earlier line has the same address or Maildir".formatted(file, lineNumber));
+                        "%s:%d: an earlier line has the same address or source".formatted(file, lineNumber));
             }
             Entry entry = new Entry();
             entry.address = fields[0];
@@ -113,10 +131,10 @@ final class MailboxTransfer {
         return entries;
     }
 
-    private boolean tryTransfer(AdminClient client, String direction, Map<String, Object> options, Entry entry)
+    private boolean tryTransfer(AdminClient client, String direction, Step request, Entry entry)
             throws InterruptedException {
         try {
-            transferMailbox(client, direction, options, entry);
+            transferMailbox(client, direction, request, entry);
             return true;
         } catch (RuntimeException failure) {
             System.err.printf("stageflow: %s: %s%n", entry.address, UserError.describeFailure(failure));
@@ -124,18 +142,15 @@ final class MailboxTransfer {
         }
     }
 
-    private void transferMailbox(AdminClient client, String direction, Map<String, Object> options, Entry entry)
+    private void transferMailbox(AdminClient client, String direction, Step request, Entry entry)
             throws InterruptedException {
-        Map<String, Object> parameters = new HashMap<>(options);
-        parameters.put("address", entry.address);
-        parameters.put("maildir", entry.maildir);
-        parameters.put("run_id", UUID.randomUUID());
+        String runId = UUID.randomUUID().toString();
         long messageCount = 0;
         Set<String> warnings = new LinkedHashSet<>();
         List<String> queueIdRanges = new ArrayList<>();
         MigrationRoutes.Result step;
         do {
-            step = client.sendRequest("POST", "/mailbox/" + direction, parameters, MigrationRoutes.Result.class);
+            step = request.sendRequest(client, entry, runId);
             messageCount += step.progress().messageCount();
             queueIdRanges.addAll(step.progress().queueIdRanges());
             step.progress()

@@ -3,7 +3,11 @@ package io.stageflow.mail.maildir;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.maildir.ImportSource.ChunkConsumer;
+import io.stageflow.mail.maildir.ImportSource.Identity;
+import io.stageflow.mail.maildir.ImportSource.MessageVisitor;
 import io.stageflow.mail.proto.FlagSet;
+import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,14 +18,58 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One pass of an import over the messages of a folder. */
-final class SourceFolder {
-    interface MessageVisitor {
-        /** {@code file} is null if it is missing without an expunge. Returns false to end the pass. */
-        boolean visitMessage(long uid, @Nullable Path file) throws IOException, InterruptedException;
+/** One pass of an import over the files of a folder. */
+final class MaildirListing implements ImportSource.Listing {
+    private final class MessageFile implements ImportSource.Message {
+        private final long uid;
+        private final Path file;
+
+        MessageFile(long uid, Path file) {
+            this.uid = uid;
+            this.file = file;
+        }
+
+        @Override
+        public long computeId() {
+            return MessageFiles.computeFileId(file);
+        }
+
+        @Override
+        public FlagSet parseFlags() {
+            FlagSet.Builder flags = MaildirFolder.parseFlags(file, keywords).toBuilder();
+            uidsByIndexKeyword.forEach((keyword, uids) -> {
+                if (uids.contains(uid)) {
+                    flags.addKeywords(keyword);
+                }
+            });
+            return flags.build();
+        }
+
+        @Override
+        public StoredMessage readMetadata() throws IOException {
+            return StoredMessage.newBuilder()
+                    .setReceivedEpochSeconds(ExportedFolder.readReceivedEpochSeconds(file))
+                    .setSizeBytes(Files.size(file))
+                    .build();
+        }
+
+        @Override
+        public long readContent(ChunkConsumer consumer) throws IOException {
+            return MessageFiles.readContent(file, consumer);
+        }
+
+        @Override
+        public long readSizeBytes() throws IOException {
+            return readContent(_ -> {});
+        }
+
+        @Override
+        public String formatLocation() {
+            return "file=" + file;
+        }
     }
 
-    final UidList uidList;
+    private final UidList uidList;
     private final Path directory;
     private final boolean assumesExpunges;
     private final Map<Integer, String> keywords;
@@ -32,7 +80,7 @@ final class SourceFolder {
     private @Nullable MessageFileIndex rescannedFiles;
     private @Nullable SequenceSet expungedUids;
 
-    SourceFolder(MaildirFolder folder, boolean assumesExpunges) throws IOException {
+    MaildirListing(MaildirFolder folder, boolean assumesExpunges) throws IOException {
         this.directory = folder.directory();
         this.assumesExpunges = assumesExpunges;
         // The list is read first, so a concurrent delivery is an unlisted file and not a missing one.
@@ -45,29 +93,25 @@ final class SourceFolder {
         keywords.values().forEach(uidsByIndexKeyword::remove);
     }
 
-    boolean hasFiles() {
+    @Override
+    public Identity getIdentity() {
+        return uidList.getIdentity();
+    }
+
+    @Override
+    public boolean hasMessages() {
         return !files.isEmpty();
     }
 
-    FlagSet parseFlags(long uid, Path file) {
-        FlagSet.Builder flags = MaildirFolder.parseFlags(file, keywords).toBuilder();
-        uidsByIndexKeyword.forEach((keyword, uids) -> {
-            if (uids.contains(uid)) {
-                flags.addKeywords(keyword);
-            }
-        });
-        return flags.build();
-    }
-
-    /** Visits the unexpunged messages above {@code previousUid} in order. Returns false if the visitor did. */
-    boolean visitMessages(long previousUid, MessageVisitor visitor) throws IOException, InterruptedException {
+    @Override
+    public boolean visitMessages(long previousUid, MessageVisitor visitor) throws IOException, InterruptedException {
         try (Stream<UidList.Entry> stream = uidList.streamEntries()) {
             for (Iterator<UidList.Entry> entries = stream.iterator(); entries.hasNext(); ) {
                 UidList.Entry entry = entries.next();
                 files.markListed(entry.baseName());
                 if (entry.uid() > previousUid) {
                     Path file = findFile(entry.baseName());
-                    if ((file != null || !isExpunged(entry.uid())) && !visitor.visitMessage(entry.uid(), file)) {
+                    if ((file != null || !isExpunged(entry.uid())) && !visitFile(entry.uid(), file, visitor)) {
                         return false;
                     }
                 }
@@ -76,12 +120,13 @@ final class SourceFolder {
         return true;
     }
 
-    /** Visits the messages of {@code uids} in order, whether expunged or not. Returns false if the visitor did. */
-    boolean visitSelectedMessages(SequenceSet uids, MessageVisitor visitor) throws IOException, InterruptedException {
+    @Override
+    public boolean visitSelectedMessages(SequenceSet uids, MessageVisitor visitor)
+            throws IOException, InterruptedException {
         try (Stream<UidList.Entry> stream = uidList.streamEntries()) {
             for (Iterator<UidList.Entry> entries = stream.iterator(); entries.hasNext(); ) {
                 UidList.Entry entry = entries.next();
-                if (uids.contains(entry.uid()) && !visitor.visitMessage(entry.uid(), findFile(entry.baseName()))) {
+                if (uids.contains(entry.uid()) && !visitFile(entry.uid(), findFile(entry.baseName()), visitor)) {
                     return false;
                 }
             }
@@ -89,8 +134,8 @@ final class SourceFolder {
         return true;
     }
 
-    /** Fails if a complete pass has left out a file. */
-    void requireAllListed() throws IOException {
+    @Override
+    public void requireAllListed() throws IOException {
         AtomicLong fileCount = new AtomicLong();
         files.visitUnlistedFiles((_, file) -> {
             if (!Files.isRegularFile(file, NOFOLLOW_LINKS)) {
@@ -102,6 +147,11 @@ final class SourceFolder {
             throw new IOException("dovecot-uidlist has no UID for fileCount=" + fileCount
                     + " files. Run \"doveadm mailbox status -u ADDRESS uidnext '*'\" and import again.");
         }
+    }
+
+    private boolean visitFile(long uid, @Nullable Path file, MessageVisitor visitor)
+            throws IOException, InterruptedException {
+        return visitor.visitMessage(uid, file == null ? null : new MessageFile(uid, file));
     }
 
     private @Nullable Path findFile(String baseName) throws IOException {

@@ -16,18 +16,18 @@ import io.stageflow.mail.mailbox.client.ImportSession;
 import io.stageflow.mail.mailbox.client.ImportedFileClient;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.mailbox.client.MessageUploads;
+import io.stageflow.mail.maildir.ImportSource.Folder;
+import io.stageflow.mail.maildir.ImportSource.Identity;
+import io.stageflow.mail.maildir.ImportSource.Listing;
 import io.stageflow.mail.proto.Envelope;
-import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.ImportProgress;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
-import io.stageflow.mail.proto.StoredMessage;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,7 +39,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call of an import. */
-public final class MaildirImporter {
+public final class MailboxImporter {
     private final ImportSession session;
     private final MailboxClient client;
     private final BodyReader bodyReader;
@@ -48,15 +48,15 @@ public final class MaildirImporter {
     private final List<String> warnings = new ArrayList<>();
     private final ImportRun run;
     private final boolean stopsBetweenFolders;
-    private final Set<MaildirFolder> startedFolders = new HashSet<>();
+    private final Set<Folder> startedFolders = new HashSet<>();
 
     private boolean canSend;
 
-    /** The mailbox of which the Maildir is an export, or an empty string. */
+    /** The mailbox of which the source is an export, or an empty string. */
     private String exportedMailbox = "";
 
     /** Creates an importer that stops between messages once {@code mayContinue} returns false. */
-    public MaildirImporter(
+    public MailboxImporter(
             GraphRuntime<Envelope> runtime, String mailbox, ImportOptions options, BooleanSupplier mayContinue) {
         this(runtime, mailbox, options, mayContinue, null);
     }
@@ -64,7 +64,7 @@ public final class MaildirImporter {
     /**
      * If the next call gets the same {@code run}, it skips the finished folders, so this one also stops between them.
      */
-    public MaildirImporter(
+    public MailboxImporter(
             GraphRuntime<Envelope> runtime,
             String mailbox,
             ImportOptions options,
@@ -81,42 +81,45 @@ public final class MaildirImporter {
     }
 
     /** Says whether the active script may use redirect and vacation. By default it may not. */
-    public MaildirImporter setCanSend(boolean canSend) {
+    public MailboxImporter setCanSend(boolean canSend) {
         this.canSend = canSend;
         return this;
+    }
+
+    /** Imports the Maildir in {@code root}. */
+    public TransferProgress importMailbox(Path root) throws IOException, InterruptedException {
+        return importMailbox(new MaildirSource(root, options.assumesExpunges()));
     }
 
     /**
      * Compares all folders, imports their new messages, and then copies the changes of earlier ones. A folder that
      * fails stops no other, but all expunges. The last call then throws, with a description of each omission.
      */
-    public TransferProgress importMailbox(Path root) throws IOException, InterruptedException {
-        MaildirTree tree = new MaildirTree(root);
-        List<MaildirFolder> folders = tree.listFolders(run.errors::add);
-        if (Files.exists(tree.getUnfinishedMarker())) {
-            throw new IOException(
-                    "directory=%s is an unfinished export. Run the export again, or delete file=%s to import what it has."
-                            .formatted(root, tree.getUnfinishedMarker()));
-        }
-        exportedMailbox = String.join("", MaildirFolder.readLines(tree.getExportMarker()));
-        ImportTargets targets = new ImportTargets(client, folders);
+    public TransferProgress importMailbox(ImportSource source) throws IOException, InterruptedException {
+        List<Folder> folders = source.listFolders(warnings::add, run.errors::add);
+        exportedMailbox = source.readExportedMailbox();
+        ImportTargets targets = new ImportTargets(client, folders, folder -> readGuid(source, folder));
         if (!run.isApproved) {
-            for (MaildirFolder folder : folders) {
+            for (Folder folder : folders) {
                 if (!run.comparedFolders.contains(folder)
-                        && (!compareFolder(targets, folder) || mustStopAfterFolder())) {
+                        && (!compareFolder(source, targets, folder) || mustStopAfterFolder())) {
                     return createProgress(/* isComplete= */ false);
                 }
+            }
+            // A message that a comparison has missed may have moved to a folder that was created meanwhile.
+            if (!Set.copyOf(folders).containsAll(source.listFolders(_ -> {}, run.errors::add))) {
+                return createProgress(/* isComplete= */ false);
             }
             run.matcher = null;
             new ImportApproval(client, options, run).approveRun(warnings::add);
         }
-        for (MaildirFolder folder : targets.orderSources(folders)) {
+        for (Folder folder : targets.orderSources(folders)) {
             if (!run.finishedFolders.contains(folder)
-                    && (!importFolderOnce(targets, folder) || mustStopAfterFolder())) {
+                    && (!importFolderOnce(source, targets, folder) || mustStopAfterFolder())) {
                 return createProgress(/* isComplete= */ false);
             }
         }
-        for (MaildirFolder folder : folders) {
+        for (Folder folder : folders) {
             Integer folderId = run.resumedFolderIds.get(folder);
             if (folderId == null) {
                 continue;
@@ -124,13 +127,17 @@ public final class MaildirImporter {
             if (session.getMessageCount() > 0 && !mayContinue.getAsBoolean()) {
                 return createProgress(/* isComplete= */ false);
             }
-            copyChanges(folder, folderId);
+            try {
+                copyChanges(openListing(source, folder), folder, folderId);
+            } catch (IOException failure) {
+                addError(folder, failure);
+            }
             run.resumedFolderIds.remove(folder);
             if (mustStopAfterFolder()) {
                 return createProgress(/* isComplete= */ false);
             }
         }
-        for (String name : tree.readSubscriptions()) {
+        for (String name : source.readSubscriptions()) {
             if (run.subscribedNames.add(name)) {
                 client.executeCommand(MailboxCommand.newBuilder().setSubscribe(name));
                 if (mustStopAfterFolder()) {
@@ -141,7 +148,7 @@ public final class MaildirImporter {
         if (run.errors.isEmpty()) {
             reportRemovedFolders(targets);
         }
-        new ScriptFiles(root, new FilterClient(client)).importScripts(canSend, warnings::add, run.errors::add);
+        source.importScripts(new FilterClient(client), canSend, warnings::add, run.errors::add);
         TransferProgress progress = createProgress(/* isComplete= */ true);
         if (!run.errors.isEmpty()) {
             run.errors.addAll(warnings);
@@ -154,28 +161,66 @@ public final class MaildirImporter {
     }
 
     /** Returns false if the call must end. A folder that fails is not imported. */
-    private boolean compareFolder(ImportTargets targets, MaildirFolder folder) throws InterruptedException {
+    private boolean compareFolder(ImportSource source, ImportTargets targets, Folder folder)
+            throws InterruptedException {
         try {
-            UidList uidList = new UidList(folder.directory());
-            ImportProgress source = describeSource(folder.name(), uidList);
-            Optional<ImportTargets.EarlierImport> earlierImport = targets.findEarlierImport(source, uidList.getGuid());
+            Identity identity = recordIdentity(folder, source.readIdentity(folder));
+            ImportProgress origin = describeSource(folder.name(), identity);
+            Optional<ImportTargets.EarlierImport> earlierImport = targets.findEarlierImport(origin, identity.guid());
             if (earlierImport.isPresent()) {
-                SourceFolder files = new SourceFolder(folder, options.assumesExpunges());
+                Listing listing = openListing(source, folder);
                 SourceComparison comparison = new SourceComparison(
-                        folder.name(), earlierImport.get(), openRecords(source), files.uidList.getLastUid());
-                if (!comparison.compareFiles(files, this::getMatcher, mayContinue)) {
+                        folder.name(),
+                        earlierImport.get(),
+                        openRecords(origin),
+                        listing.getIdentity().lastUid());
+                if (!comparison.compareFiles(listing, this::getMatcher, mayContinue)) {
                     return false;
                 }
                 run.comparisons.put(folder, comparison);
-            } else if (options.uidValidity() == ImportOptions.UidValidity.AUTO && keepsUidValidity(uidList)) {
-                run.undecidedNames.add(folder.name());
+            } else {
+                if (!source.permitsAmbiguousFolders()) {
+                    targets.requireNewSource(origin);
+                }
+                if (options.uidValidity() == ImportOptions.UidValidity.AUTO && keepsUidValidity(identity)) {
+                    run.undecidedNames.add(folder.name());
+                }
             }
         } catch (IOException | InvalidPathException | MailboxException failure) {
-            run.errors.add("directory=" + folder.directory() + ": " + describeFailure(failure));
+            addError(folder, failure);
             run.finishedFolders.add(folder);
         }
         run.comparedFolders.add(folder);
         return true;
+    }
+
+    private void addError(Folder folder, Exception failure) {
+        run.errors.add(folder.location() + ": " + describeFailure(failure));
+    }
+
+    private String readGuid(ImportSource source, Folder folder) throws IOException {
+        Identity identity = run.identities.get(folder);
+        return (identity == null ? source.readIdentity(folder) : identity).guid();
+    }
+
+    private Listing openListing(ImportSource source, Folder folder) throws IOException {
+        Listing listing = source.openListing(folder);
+        recordIdentity(folder, listing.getIdentity());
+        return listing;
+    }
+
+    /** Fails if the comparison of {@code folder} no longer applies to it. */
+    private Identity recordIdentity(Folder folder, Identity identity) throws IOException {
+        Identity previous = run.identities.put(folder, identity);
+        if (previous != null
+                && !previous.isBlank()
+                && (previous.uidValidity() != identity.uidValidity()
+                        || !previous.guid().equals(identity.guid())
+                        || previous.lastUid() > identity.lastUid())) {
+            throw new IOException("it was replaced or went backwards during this run, from %s to %s. Import again."
+                    .formatted(previous, identity));
+        }
+        return identity;
     }
 
     private MessageMatcher getMatcher() {
@@ -185,12 +230,12 @@ public final class MaildirImporter {
         return run.matcher;
     }
 
-    private ImportProgress describeSource(String name, UidList uidList) {
+    private ImportProgress describeSource(String name, Identity identity) {
         return ImportProgress.newBuilder()
                 .setSourceName(name)
-                .setSourceUidValidity(uidList.getUidValidity())
-                .setSourceId(exportedMailbox.isEmpty() ? uidList.getGuid() : FolderGuid.hashText(exportedMailbox))
-                .setSourceGuid(exportedMailbox.isEmpty() ? "" : uidList.getGuid())
+                .setSourceUidValidity(identity.uidValidity())
+                .setSourceId(exportedMailbox.isEmpty() ? identity.guid() : FolderGuid.hashText(exportedMailbox))
+                .setSourceGuid(exportedMailbox.isEmpty() ? "" : identity.guid())
                 .build();
     }
 
@@ -203,8 +248,8 @@ public final class MaildirImporter {
                         + (guid.isEmpty() ? source.getSourceUidValidity() + "/" + source.getSourceName() : guid)));
     }
 
-    private boolean keepsUidValidity(UidList uidList) {
-        return uidList.hasFile()
+    private boolean keepsUidValidity(Identity identity) {
+        return identity.hasAssignedUids()
                 && switch (options.uidValidity()) {
                     case AUTO -> exportedMailbox.isEmpty();
                     case KEEP -> true;
@@ -221,7 +266,9 @@ public final class MaildirImporter {
             return "rejected with %s. The limits are %d folders, and %d keywords per folder."
                     .formatted(rejection.getMessage(), Folders.MAX_FOLDER_COUNT, Keywords.MAX_COUNT);
         }
-        return failure.getClass() == IOException.class ? String.valueOf(failure.getMessage()) : failure.toString();
+        return failure.getClass() == IOException.class || failure instanceof ImportSource.RejectedException
+                ? String.valueOf(failure.getMessage())
+                : failure.toString();
     }
 
     private TransferProgress createProgress(boolean isComplete) {
@@ -229,17 +276,17 @@ public final class MaildirImporter {
     }
 
     /** Returns false if the call must end. A failure is added to {@link ImportRun#errors}. */
-    private boolean importFolderOnce(ImportTargets targets, MaildirFolder folder)
+    private boolean importFolderOnce(ImportSource source, ImportTargets targets, Folder folder)
             throws IOException, InterruptedException {
         if (run.finishedFolders.contains(folder) || !startedFolders.add(folder)) {
             return true;
         }
         try {
-            if (!importFolder(targets, folder)) {
+            if (!importFolder(source, targets, folder)) {
                 return false;
             }
         } catch (IOException | InvalidPathException | MailboxException failure) {
-            run.errors.add("directory=" + folder.directory() + ": " + describeFailure(failure));
+            addError(folder, failure);
             session.awaitCommits();
         }
         run.finishedFolders.add(folder);
@@ -247,46 +294,48 @@ public final class MaildirImporter {
     }
 
     /** Returns whether no message remains. */
-    private boolean importFolder(ImportTargets targets, MaildirFolder folder) throws IOException, InterruptedException {
-        SourceFolder source = new SourceFolder(folder, options.assumesExpunges());
-        run.hasSourceFiles |= source.hasFiles();
-        // A folder that was renamed in the Maildir must release its former name first.
-        Optional<MaildirFolder> renamedFolder = targets.findRenamedSource(folder.name(), source.uidList.getGuid());
-        if (renamedFolder.isPresent() && !importFolderOnce(targets, renamedFolder.get())) {
+    private boolean importFolder(ImportSource source, ImportTargets targets, Folder folder)
+            throws IOException, InterruptedException {
+        Listing listing = openListing(source, folder);
+        Identity identity = listing.getIdentity();
+        run.hasSourceMessages |= listing.hasMessages();
+        // A folder that was renamed in the source must release its former name first.
+        Optional<Folder> renamedFolder = targets.findRenamedSource(folder.name(), identity.guid());
+        if (renamedFolder.isPresent() && !importFolderOnce(source, targets, renamedFolder.get())) {
             return false;
         }
         SourceComparison comparison = run.comparisons.get(folder);
         SequenceSet unknownUids = comparison == null ? new SequenceSet() : comparison.unknownUids;
-        MailboxCommand.Builder command = prepareTarget(targets, folder.name(), source.uidList, !unknownUids.isEmpty())
+        MailboxCommand.Builder command = prepareTarget(source, targets, folder.name(), identity, !unknownUids.isEmpty())
                 .orElse(null);
         if (command == null) {
             // No message is above the last UID. The pass finds the files that have no UID yet.
-            source.visitMessages(source.uidList.getLastUid(), (_, _) -> true);
-            source.requireAllListed();
+            listing.visitMessages(identity.lastUid(), (_, _) -> true);
+            listing.requireAllListed();
             return true;
         }
-        if (source.uidList.isBlank()) {
-            source.requireAllListed();
+        if (identity.isBlank()) {
+            listing.requireAllListed();
             return true;
         }
         MailboxCommand.Import.Builder action = command.getImportMessagesBuilder();
         boolean isResumed = action.getPreviousSourceUid() > 0;
-        if (!unknownUids.isEmpty() && !importUnknownFiles(source, unknownUids, command.build())) {
+        if (!unknownUids.isEmpty() && !importUnknownFiles(listing, unknownUids, command.build())) {
             return false;
         }
-        boolean isComplete = source.visitMessages(action.getPreviousSourceUid(), (uid, file) -> {
+        boolean isComplete = listing.visitMessages(action.getPreviousSourceUid(), (uid, file) -> {
             if (file == null) {
                 // The later messages must wait, because UIDs ascend.
                 throw new IOException(
                         "the file of uid=%d is missing, and Dovecot's index records no expunge. Finish the copy and import again, or pass --assume-expunged."
                                 .formatted(uid));
             }
-            return commitFile(command, uid, file, source.parseFlags(uid, file));
+            return commitMessage(command, uid, file);
         });
         session.awaitCommits();
         if (isComplete) {
-            source.requireAllListed();
-            action.setLastSourceUid(source.uidList.getLastUid());
+            listing.requireAllListed();
+            action.setLastSourceUid(identity.lastUid());
         }
         long uidValidity = client.executeCommand(command).getNewUidValidity();
         if (!action.getRenewsUidValidity() && uidValidity != action.getSourceUidValidity()) {
@@ -300,19 +349,19 @@ public final class MaildirImporter {
     }
 
     /** Removes the imported ones from {@code unknownUids}. Returns false if the call must end. */
-    private boolean importUnknownFiles(SourceFolder source, SequenceSet unknownUids, MailboxCommand template)
+    private boolean importUnknownFiles(Listing listing, SequenceSet unknownUids, MailboxCommand template)
             throws IOException, InterruptedException {
         Long2LongMap uploadedIds = new Long2LongLinkedOpenHashMap();
-        boolean isComplete = source.visitSelectedMessages(unknownUids, (uid, file) -> {
+        boolean isComplete = listing.visitSelectedMessages(unknownUids, (uid, file) -> {
             if (file == null) {
                 return true;
             }
             MailboxCommand.Builder command = template.toBuilder();
             command.getImportMessagesBuilder().setHasReappearedUids(true).setPreviousSourceUid(uid - 1);
-            if (!commitFile(command, uid, file, source.parseFlags(uid, file))) {
+            if (!commitMessage(command, uid, file)) {
                 return false;
             }
-            uploadedIds.put(uid, MessageFiles.computeFileId(file));
+            uploadedIds.put(uid, file.computeId());
             return true;
         });
         session.awaitCommits();
@@ -333,31 +382,32 @@ public final class MaildirImporter {
      * deleted the folder and the source has no later or unknown file.
      */
     private Optional<MailboxCommand.Builder> prepareTarget(
-            ImportTargets targets, String name, UidList uidList, boolean hasUnknownFiles) throws IOException {
-        String guid = uidList.getGuid();
-        ImportProgress source = describeSource(name, uidList);
-        Optional<FolderEntry> earlierTarget = targets.findFolder(source);
+            ImportSource source, ImportTargets targets, String name, Identity identity, boolean hasUnknownFiles)
+            throws IOException {
+        String guid = identity.guid();
+        ImportProgress origin = describeSource(name, identity);
+        Optional<FolderEntry> earlierTarget = targets.findFolder(origin);
         Optional<ImportProgress> deletedImport =
-                earlierTarget.isPresent() ? Optional.empty() : targets.findDeletedImport(source);
+                earlierTarget.isPresent() ? Optional.empty() : targets.findDeletedImport(origin);
         // Clients may have used further UIDs of a deleted folder, and a restored cluster has not retired its value.
-        boolean keepsUidValidity = keepsUidValidity(uidList) && deletedImport.isEmpty();
+        boolean keepsUidValidity = keepsUidValidity(identity) && deletedImport.isEmpty();
         MailboxCommand.Import.Builder action = MailboxCommand.Import.newBuilder()
                 .setSourceName(name)
-                .setSourceUidValidity(source.getSourceUidValidity())
-                .setSourceId(source.getSourceId())
-                .setSourceGuid(source.getSourceGuid())
-                .setReservedSourceUid(uidList.getLastUid())
-                .setOriginId(openRecords(source).originId())
+                .setSourceUidValidity(origin.getSourceUidValidity())
+                .setSourceId(origin.getSourceId())
+                .setSourceGuid(origin.getSourceGuid())
+                .setReservedSourceUid(identity.lastUid())
+                .setOriginId(openRecords(origin).originId())
                 .setRenewsUidValidity(!keepsUidValidity);
         if (deletedImport.isPresent()) {
             warnings.add(
                     "folder=%s was deleted here after an earlier import. Its messages of that import are not added again unless you rename its directory."
                             .formatted(name));
-            if (!hasUnknownFiles && uidList.getLastUid() <= deletedImport.get().getLastSourceUid()) {
+            if (!hasUnknownFiles && identity.lastUid() <= deletedImport.get().getLastSourceUid()) {
                 return Optional.empty();
             }
         } else if (earlierTarget.isEmpty()) {
-            earlierTarget = targets.followSourceRename(source, guid, warnings::add);
+            earlierTarget = targets.followSourceRename(origin, guid, warnings::add);
         }
         String targetName = earlierTarget.map(FolderEntry::getName).orElse(name);
         if (!targetName.equals(name)) {
@@ -367,7 +417,7 @@ public final class MaildirImporter {
         if (earlierTarget.isEmpty() && client.findFolder(name).isEmpty()) {
             client.executeCommand(MailboxCommand.newBuilder()
                     .setCreateFolder(name)
-                    .setProposedUidValidity(keepsUidValidity ? uidList.getUidValidity() : 0));
+                    .setProposedUidValidity(keepsUidValidity ? identity.uidValidity() : 0));
         }
         int folderId = earlierTarget
                 .map(FolderEntry::getFolderId)
@@ -377,17 +427,16 @@ public final class MaildirImporter {
         if (deletedImport.isPresent() && target.getState().getSourceUidValidity() == 0) {
             client.executeCommand(MailboxCommand.newBuilder()
                     .setFolderId(folderId)
-                    .setUidValidityFloor(source.getSourceUidValidity()));
+                    .setUidValidityFloor(origin.getSourceUidValidity()));
             client.executeCommand(ImportCommands.createReplacement(folderId, target.getState(), deletedImport.get()));
             target = client.peekState(folderId);
         }
         FolderState state = target.getState();
         if (earlierTarget.isEmpty()
-                && targets.hasOtherSource(ImportProgresses.getProgress(state), source)
-                && !uidList.isBlank()) {
-            throw new IOException(
-                    "the import cannot resume, because folder=%s was imported from another Maildir, or this one had no dovecot-uidlist and has changed. Move its files to a folder with a new name to import them all."
-                            .formatted(name));
+                && targets.hasOtherSource(ImportProgresses.getProgress(state), origin)
+                && !identity.isBlank()) {
+            throw new IOException("the import cannot resume, because folder=%s was imported from %s"
+                    .formatted(name, source.describeOtherSource()));
         }
         if (options.uidValidity() != ImportOptions.UidValidity.NEW
                 && state.getSourceUidValidity() >= target.getUidValidity()) {
@@ -398,28 +447,27 @@ public final class MaildirImporter {
                 .setImportMessages(action.setPreviousSourceUid(state.getLastSourceUid())));
     }
 
-    private void copyChanges(MaildirFolder folder, int folderId) throws IOException, InterruptedException {
-        SourceFolder source = new SourceFolder(folder, options.assumesExpunges());
+    private void copyChanges(Listing listing, Folder folder, int folderId) throws IOException, InterruptedException {
         SourceComparison comparison = run.comparisons.get(folder);
         // A message that has left its folder during this run may be in one that was imported before that.
         SequenceSet retainedUids =
                 comparison == null ? SequenceSets.createRange(1, Long.MAX_VALUE) : comparison.listedUids;
-        SourceChanges changes = new SourceChanges(client, folderId, source, retainedUids);
+        SourceChanges changes = new SourceChanges(client, folderId, listing, retainedUids);
         changes.applyFlags();
         long expungeCount = changes.countExpunges();
-        if (run.errors.isEmpty() && (run.hasSourceFiles || expungeCount == 0)) {
-            changes.applyExpunges(openRecords(describeSource(folder.name(), source.uidList)));
+        if (run.errors.isEmpty() && (run.hasSourceMessages || expungeCount == 0)) {
+            changes.applyExpunges(openRecords(describeSource(folder.name(), listing.getIdentity())));
             if (expungeCount > 0) {
-                warnings.add("folder=%s: expunged %d messages that have left the Maildir."
+                warnings.add("folder=%s: expunged %d messages that have left the source."
                         .formatted(folder.name(), expungeCount));
             }
         } else if (expungeCount > 0) {
             // Without any file, the old server's mailbox was probably emptied after the migration.
             run.errors.add(
-                    run.hasSourceFiles
+                    run.hasSourceMessages
                             ? "folder=%s keeps %d messages that have left it, because they may be in a folder that has failed."
                                     .formatted(folder.name(), expungeCount)
-                            : "The Maildir has no message left, so folder=%s keeps its messages."
+                            : "The source has no message left, so folder=%s keeps its messages."
                                     .formatted(folder.name()));
         }
     }
@@ -427,28 +475,22 @@ public final class MaildirImporter {
     private void reportRemovedFolders(ImportTargets targets) {
         for (FolderEntry folder : targets.listImportedFolders()) {
             if (!run.targetFolderIds.contains(folder.getFolderId())) {
-                warnings.add("folder=%s is from an earlier import and not in this Maildir. It is kept."
+                warnings.add("folder=%s is from an earlier import and not in this source. It is kept."
                         .formatted(folder.getName()));
             }
         }
     }
 
     /** Returns false if the call must end. */
-    private boolean commitFile(MailboxCommand.Builder command, long uid, Path file, FlagSet flags)
+    private boolean commitMessage(MailboxCommand.Builder command, long uid, ImportSource.Message message)
             throws IOException, InterruptedException {
-        StoredMessage message = StoredMessage.newBuilder()
-                .setUid(uid)
-                .setReceivedEpochSeconds(ExportedFolder.readReceivedEpochSeconds(file))
-                .setSizeBytes(Files.size(file))
-                .build();
         return session.commitMessage(
                 command,
                 MailboxCommand.Append.newBuilder()
-                        .setMessage(message)
-                        .setFlags(flags)
-                        .setFileId(MessageFiles.computeFileId(file))
+                        .setMessage(message.readMetadata().toBuilder().setUid(uid))
+                        .setFlags(message.parseFlags())
+                        .setFileId(message.computeId())
                         .build(),
-                upload -> MessageFiles.readContent(
-                        file, chunk -> MessageUploads.awaitCompletion(upload.writeBody(chunk))));
+                upload -> message.readContent(chunk -> MessageUploads.awaitCompletion(upload.writeBody(chunk))));
     }
 }
