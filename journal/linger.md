@@ -138,6 +138,7 @@ A hop now has one chance per round, so it follows the previous one by 250 ms ins
 | Delivery: median; p99, ms | 989; 1,672 | 1,371; 2,017 |
 
 The simulated loops are more punctual than real ones, so the first column understates the real counts. With a node's power cut during long rounds, twelve nodes had a p99 of 3.4 s and a maximum of 4.2 s.
+With clocks that differ by seconds, the maximum was 3.8 s without a retry, but the saving was gone: 631 operations instead of 240.
 
 Two more costs grew with the cluster, and were removed by their frames in the 300 nodes' profile, without a timing. Each admission tick read the age of all of a writer's queues (0.25% of the CPU); it now reads those that can stall within 2 s.
 Each request computed the median latency of all peers (0.2%, and quadratic in the grid's side); a flush now shares it.

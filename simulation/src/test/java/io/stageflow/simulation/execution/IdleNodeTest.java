@@ -38,6 +38,12 @@ class IdleNodeTest {
                 (fixture, nodeId) -> fixture.cluster.getNetwork().setNodeDelay(nodeId, Duration.ofMillis(150)));
     }
 
+    @Test
+    void replacesLeadersThatOnlyReceiveAsSoonAsAnActiveCluster() {
+        assertEqualFailoverTime((fixture, nodeId) -> IntStream.range(0, NODE_COUNT)
+                .forEach(otherId -> fixture.cluster.getNetwork().setLinkBlocked(nodeId, otherId, true)));
+    }
+
     private static void assertEqualFailoverTime(BiConsumer<LoadFixture, Integer> fault) {
         assertThat(measureMeanFailoverMillis(fault, /* staysActive= */ false))
                 .isLessThan(measureMeanFailoverMillis(fault, /* staysActive= */ true) + 100);

@@ -64,6 +64,20 @@ class LongRoundTest {
         assertThat(LoadFixture.computePercentile(period.deliveryMillis, 0.99)).isLessThan(5000);
     }
 
+    @Test
+    void keepsTheDeliveryLimitOfAnOverloadWithClockSkew() {
+        LoadFixture fixture = createRelayedFixture();
+        fixture.cluster
+                .listMachines()
+                .forEach(machine -> machine.shiftWallClock(Duration.ofMillis(437L * machine.getNodeId())));
+
+        Measurement measurement = measureLoad(fixture, 4 * CAPACITY);
+
+        assertThat(measurement.goodput()).isGreaterThan(1.6 * CAPACITY);
+        assertThat(measurement.maxDeliveryMillis()).isLessThan(5000);
+        assertThat(fixture.cluster.sumMetric("delivery_hop_retries")).isZero();
+    }
+
     private static LoadFixture createRelayedFixture() {
         LoadFixture fixture = createFixture(RELAYED_NODE_COUNT, machine -> {
             if (machine.getNodeId() == 0) {
