@@ -3,7 +3,7 @@
 ## Problem
 
 In the bad day on 300 nodes a message took 1,493 µs. Client sockets, SMTP, TLS, the message log, admission, wake-ups, the loop, the JIT compiler and the garbage collector were 45% of that.
-The goal was to remove 40% of those parts. **It is missed: the changes below save an estimated 7-9% of a message, or a sixth of those parts.** None was measured by itself at full size.
+The goal was to remove 40% of those parts. **It is missed: the changes below save an estimated 6-8% of a message, or a sixth of those parts.** None was measured by itself at full size.
 
 ## Where it goes
 
@@ -67,3 +67,26 @@ A comparison of JVM options on the 32 nodes ran without its options, by mistake.
 
 Each connection carries one message per append interval, so its socket, TLS state and session have left the caches before each of its four events. Encrypting one reply takes 5-9 µs there.
 Longer cycles would share more code misses, but IMAP's p99 is at its limit, and they do nothing for the misses on each connection's own data. Refusals are within twice their floor of 14 µs.
+
+## Refusals on a starved node
+
+The twelve slow nodes among the 300 left 28% of their attempts without a reply; under 10% is required. Each had 45-49 ms of CPU per second. Typical values from their thread times:
+
+| Threads | ms/s |
+|---|---|
+| The event loop and the Raft log | 22 |
+| The accept thread: 740 refusals of 20 µs, of about 1,050 attempts | 15 |
+| Compilers, RocksDB, index commits and index queries | 7 |
+| Monitoring, garbage collection and others | 3 |
+
+Answering 90% takes 19 ms/s, so it fits only if the third row falls by more than half. Most of that row has `SCHED_IDLE`, but a thread that gets the CPU keeps it until the kernel's tick, which is four periods of such a quota.
+With all of it, the bound is 1,100 refusals/s, and it falls by 50 for each further millisecond of Raft.
+
+The accept thread pauses for 100 ms while the event loop is behind, so I suspected that those threads run in its pauses. One node of four at 5% of a core, in alternating windows of 11 s:
+
+| | Refusals/s | Accept thread, ms/s | Compilers, ms/s |
+|---|---|---|---|
+| With the pause | 706; 1,299; 1,233 | 9.8; 15.8; 14.5 | 5.4; 7.5; 10.8 |
+| Without | 1,436; 1,043; 1,107 | 14.6; 13.9; 14.0 | 6.0; 5.7; 10.9 |
+
+The first window includes the onset. Otherwise the pause changes nothing, and it stays. That node answered at about the offered rate of 1,100-1,200 a second, with refusals of 10-14 µs, so this does not reproduce the cluster's shortage.

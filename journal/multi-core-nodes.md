@@ -188,3 +188,44 @@ Shares of the CPU in three profiles of five-core nodes.
 
 No part of the loop is large any more: peers' sockets take about a fifth, storing writes a tenth, and appends, routing, Raft, body reads
 and thread wake-ups the rest. Reaching 3% needs shards of both streams and partitions.
+
+## After cycles and summaries
+
+`bench peak --nodes 3 --pin --warm-up 45s --duration 15s`, ended after its figure and therefore without a verdict, on a 32-core EPYC virtual machine. **The data was on tmpfs**, so the
+figures are only for comparison. The build has [the changes to the front end](front-end-cost.md). Large nodes had 4 GiB of heap, and one-core nodes 1 GiB.
+
+| Three clusters of each build, side by side | b4d3e84c | This build |
+|---|---|---|
+| One-core nodes: messages/s per core | 915; 954; 1,013 | 893; 1,032; 1,041 |
+| CPU utilization | 99% | 91-95% |
+| The compilers' share of it | 6-7% | 13-15% |
+| Refused per accepted message | 0.001-0.003 | 0.06-0.11 |
+
+**The peak of one-core nodes is 1.03 times the release's, against a required 1.6.** Without the compilers a message takes about 810 µs instead of 960. Two things hide that gain. The new build has more code, and
+two minutes after its start it still compiles. It also refuses mail with CPU idle: cycles shorten only below a utilization of 96%, and end at 88%, so a node settles between them. On 300 nodes, after a longer warm-up, the ratio was 1.21.
+
+Each six-core cluster ran beside a one-core cluster of the same build, once:
+
+| Six-core nodes | Per core; one-core nodes | Ratio | Utilization | p99 of acknowledgments; of IMAP; of the generator's lag, ms |
+|---|---|---|---|---|
+| **As built** | 846; 1,162 | **73%** | 81% | 499; 95; 64 |
+| With 2.4 times the admission target. The host took 9% | 706; 894 | 79% | 80% | 675; 126; 614 |
+| The same, and cycles of 3 ms in the front ends | 1,001; 1,125 | 89% | 87% | 1,196; 282; 37 |
+| Eight cores, with 2.5 times the target | 758 | | 75% | 317; 536; 7,667 |
+
+**The required 95% is missed, and eight cores still have no valid figure**: the remaining eight CPUs could not generate 18,000 messages/s in time. That needs separate machines.
+
+Neither variant was kept. The third row breaks the limit of 1 s for acknowledgments. It also ran last, when the machine's memory had been touched, and `log-write` took 0.22 cores instead of 0.55, so its gain may be that.
+An earlier attempt to switch these variants within one run is void, because the host took 60% of the time.
+
+| Threads of a six-core node, as built | Cores running | Waiting for a CPU |
+|---|---|---|
+| Six front ends | 1.42 | 1.66 |
+| Workers | 0.67 | 1.54 |
+| Event loop | 0.63 | 0.17 |
+| `log-write` | 0.56 | 0.23 |
+| Partitions; IMAP sessions | 0.37; 0.28 | 0.47; 0.76 |
+
+The guess was that TLS, SMTP and compression still run on the event loop. They do not. Two single threads, the loop and `log-write`, are runnable 80% of the time, and a request passes each several times.
+Threads wait for over four cores while one is idle, so work arrives in bursts: every append releases hundreds of connections at once, on all nodes together. The front ends take 280 µs per message with or without cycles,
+whereas a one-core node's whole loop takes 370. A profile of six-core nodes at a lower rate showed no contended lock, 3.6 wake-ups of a front end per message, and no part above a fifth of their time. The next design to try is several streams per node with staggered appends, as in [the shards above](#design-for-sharding-the-loop).

@@ -1,5 +1,7 @@
 # Sender gossip in a large cluster
 
+A node passes on at most 2,500 refusals a second.
+
 ## Problem
 
 Merging partners' sender histories and refusals took 26 to 31 µs per message on 100 half-core nodes, against 6 to 9 on 12. Every node forwarded whatever was new to it, so each got the caps of eight partners: up to 22,000 refusals
