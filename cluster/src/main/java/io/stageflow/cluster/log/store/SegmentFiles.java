@@ -299,7 +299,7 @@ final class SegmentFiles {
                 .toList();
     }
 
-    private static String formatPath(long segmentId) {
+    static String formatPath(long segmentId) {
         return DIRECTORY + "/" + HexFormat.of().toHexDigits((int) segmentId) + ".segment";
     }
 
