@@ -199,6 +199,7 @@ public record SnapshotRestore(
                 .setMailbox(targetMailbox)
                 .setNamePrefix(namePrefix)
                 .setKeepsDefaultSubscriptions(true)
+                .putAllSpecialUseNames(namePrefix.isEmpty() ? image.getSpecialUseNamesMap() : Map.of())
                 .addAllSubscriptions(image.getSubscriptionsList().stream()
                         .map(namePrefix::concat)
                         .map(Folders::shortenName)

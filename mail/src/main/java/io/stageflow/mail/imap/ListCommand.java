@@ -2,6 +2,7 @@ package io.stageflow.mail.imap;
 
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.SpecialUses;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.net.TimeSlice;
 import io.stageflow.mail.proto.FolderCatalog;
@@ -10,7 +11,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -25,10 +25,6 @@ final class ListCommand {
     private static final int MAX_PATTERN_COUNT = 64;
     private static final int NAME_OVERHEAD_BYTES = 100;
 
-    /** The special-use attributes of top-level folders, by lower-case name. */
-    private static final Map<String, String> SPECIAL_USES = Map.of(
-            "junk", "\\Junk", "sent", "\\Sent", "drafts", "\\Drafts", "trash", "\\Trash", "archive", "\\Archive");
-
     private final ImapConnection connection;
     private final MailboxClient client;
     private final FolderNames folderNames;
@@ -38,6 +34,7 @@ final class ListCommand {
     private final List<String> patternTexts;
     private final NavigableSet<String> folders = new TreeSet<>();
     private final NavigableSet<String> subscriptions = new TreeSet<>();
+    private Map<String, String> specialUsesByName = Map.of();
     private boolean returnsSubscribed;
     private List<String> statusItems = List.of();
 
@@ -112,6 +109,7 @@ final class ListCommand {
         reserveMemory(2L * catalog.getSerializedSize() + nameCount * NAME_OVERHEAD_BYTES);
         Folders.listFolders(catalog).forEach(folder -> folders.add(folder.getName()));
         subscriptions.addAll(Folders.listSubscriptions(catalog));
+        specialUsesByName = SpecialUses.listAttributes(catalog);
     }
 
     private void reserveMemory(long sizeBytes) {
@@ -156,8 +154,8 @@ final class ListCommand {
         return nextName != null && nextName.startsWith(name + "/");
     }
 
-    private static String findSpecialUse(String name) {
-        return SPECIAL_USES.getOrDefault(name.toLowerCase(Locale.ROOT), "");
+    private String findSpecialUse(String name) {
+        return specialUsesByName.getOrDefault(name, "");
     }
 
     private void writeName(String name) throws IOException {
@@ -172,7 +170,7 @@ final class ListCommand {
                         returnsSubscribed && subscriptions.contains(name) ? "\\Subscribed" : "",
                         folders.contains(name) ? "" : absence,
                         hasChildren(folders, name) ? "\\HasChildren" : "\\HasNoChildren",
-                        folders.contains(name) ? findSpecialUse(name) : ""),
+                        findSpecialUse(name)),
                 selectionOptions.contains("RECURSIVEMATCH") && hasChildren(subscriptions, name)
                         ? " (\"CHILDINFO\" (\"SUBSCRIBED\"))"
                         : "");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.SpecialUses;
 import io.stageflow.mail.maildir.ImportSource;
 import java.io.IOException;
 import java.util.Comparator;
@@ -49,6 +50,10 @@ public final class ImapSource implements ImportSource, AutoCloseable {
                             .collect(Collectors.toSet()));
         }
 
+        boolean hasAttribute(String attribute) {
+            return attributes.contains(attribute.toLowerCase(Locale.ROOT));
+        }
+
         String getTargetName() {
             String name = new String(remoteName.getBytes(ISO_8859_1), UTF_8);
             return Folders.convertSourceName(Folders.swapDelimiters(name, delimiter));
@@ -57,6 +62,7 @@ public final class ImapSource implements ImportSource, AutoCloseable {
 
     private final SourceSession session;
     private final Map<Folder, String> remoteNames = new HashMap<>();
+    private final Map<String, Folder> specialUses = new LinkedHashMap<>();
     /** Whether the namespace with each prefix is personal. */
     private final Map<String, Boolean> namespaces = new LinkedHashMap<>();
 
@@ -74,7 +80,7 @@ public final class ImapSource implements ImportSource, AutoCloseable {
         readNamespaces();
         Map<String, Folder> folders = new LinkedHashMap<>();
         for (ListEntry entry : listEntries("LIST")) {
-            if (entry.attributes().contains("\\noselect") || entry.attributes().contains("\\nonexistent")) {
+            if (entry.hasAttribute("\\Noselect") || entry.hasAttribute("\\NonExistent")) {
                 continue;
             }
             Folder folder = new Folder(entry.getTargetName(), "folder=" + SourceSession.escapeText(entry.remoteName()));
@@ -83,14 +89,33 @@ public final class ImapSource implements ImportSource, AutoCloseable {
                 continue;
             }
             remoteNames.put(folder, entry.remoteName());
-            if (entry.attributes().contains("\\all") || entry.attributes().contains("\\flagged")) {
-                reportWarning(folder.location() + " shows messages of other folders. Here it holds copies of them.");
-            }
+            readSpecialUses(entry, folder);
         }
         if (!folders.containsKey(Folders.INBOX.getName())) {
             throw new IOException("the response to LIST lacks INBOX");
         }
         return List.copyOf(folders.values());
+    }
+
+    private void readSpecialUses(ListEntry entry, Folder folder) {
+        for (String attribute : SpecialUses.ASSIGNABLE) {
+            // Dovecot's default configuration gives one attribute to both Sent and Sent Messages.
+            if (entry.hasAttribute(attribute)
+                    && (!specialUses.containsKey(attribute) || SpecialUses.isDefaultFolder(attribute, folder.name()))) {
+                specialUses.put(attribute, folder);
+            }
+        }
+        if (entry.hasAttribute(SpecialUses.JUNK) && !folder.name().equals(Folders.JUNK.getName())) {
+            reportWarning(folder.location() + " loses \\Junk, because spam is delivered to folder=Junk here.");
+        }
+        if (entry.hasAttribute("\\All") || entry.hasAttribute("\\Flagged")) {
+            reportWarning(folder.location() + " shows messages of other folders. Here it holds copies of them.");
+        }
+    }
+
+    @Override
+    public Map<String, Folder> getSpecialUses() {
+        return specialUses;
     }
 
     private void reportWarning(String warning) {

@@ -19,6 +19,7 @@ import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.ImportProgresses;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.SpecialUses;
 import io.stageflow.mail.mailbox.client.ImportCommands;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.BodyRanges;
@@ -97,6 +98,7 @@ public record MailboxInventory(
         MailboxImage.Builder image = MailboxImage.newBuilder()
                 .setMailbox(mailbox)
                 .addAllSubscriptions(Folders.listSubscriptions(catalog))
+                .putAllSpecialUseNames(SpecialUses.listAssignedNames(catalog))
                 .addAllDeletedImports(listing.getDeletedImportsList());
         if (listing.getFilter().getScripts().getSerializedSize() > 0) {
             image.setScripts(listing.getFilter().getScripts());

@@ -29,6 +29,7 @@ import io.stageflow.mail.proto.RestoreBatch;
 import io.stageflow.mail.proto.RestoreProgress;
 import io.stageflow.mail.proto.ScriptImage;
 import io.stageflow.mail.proto.SieveScript;
+import io.stageflow.mail.proto.SpecialUse;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.proto.SubscriptionImage;
 import io.stageflow.mail.registry.AccountRegistry;
@@ -217,6 +218,12 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
             removeDefaultSubscriptions(client, image);
         }
         try {
+            image.getSpecialUseNamesMap()
+                    .forEach((attribute, name) -> client.findFolder(name)
+                            .ifPresent(folder -> client.executeCommand(MailboxCommand.newBuilder()
+                                    .setSetSpecialUse(SpecialUse.newBuilder()
+                                            .setAttribute(attribute)
+                                            .setFolderId(folder.getFolderId())))));
             image.getDeletedImportsList()
                     .forEach(progress ->
                             client.executeCommand(MailboxCommand.newBuilder().setSetDeletedImport(progress)));

@@ -32,7 +32,7 @@ public final class ImportRun {
     /** Whether the comparisons permit changes of the mailbox. */
     boolean isApproved;
 
-    final Set<Integer> targetFolderIds = new HashSet<>();
+    final Map<Folder, Integer> targetFolderIds = new HashMap<>();
     final Set<String> subscribedNames = new HashSet<>();
     boolean hasSourceMessages;
 }

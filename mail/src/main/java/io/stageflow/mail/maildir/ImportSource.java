@@ -7,6 +7,7 @@ import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,11 @@ public interface ImportSource {
     Listing openListing(Folder folder) throws IOException;
 
     List<String> readSubscriptions() throws IOException;
+
+    /** Returns the listed folders that have a special use, by attribute. */
+    default Map<String, Folder> getSpecialUses() {
+        return Map.of();
+    }
 
     /** Returns the explanation and the remedy for a folder whose target has imported from another folder. */
     String describeOtherSource();

@@ -25,6 +25,7 @@ import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.ImportProgress;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.SpecialUse;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.io.IOException;
@@ -145,6 +146,7 @@ public final class MailboxImporter {
                 }
             }
         }
+        source.getSpecialUses().forEach(this::assignSpecialUse);
         if (run.errors.isEmpty()) {
             reportRemovedFolders(targets);
         }
@@ -306,7 +308,7 @@ public final class MailboxImporter {
         }
         SourceComparison comparison = run.comparisons.get(folder);
         SequenceSet unknownUids = comparison == null ? new SequenceSet() : comparison.unknownUids;
-        MailboxCommand.Builder command = prepareTarget(source, targets, folder.name(), identity, !unknownUids.isEmpty())
+        MailboxCommand.Builder command = prepareTarget(source, targets, folder, identity, !unknownUids.isEmpty())
                 .orElse(null);
         if (command == null) {
             // No message is above the last UID. The pass finds the files that have no UID yet.
@@ -382,8 +384,9 @@ public final class MailboxImporter {
      * deleted the folder and the source has no later or unknown file.
      */
     private Optional<MailboxCommand.Builder> prepareTarget(
-            ImportSource source, ImportTargets targets, String name, Identity identity, boolean hasUnknownFiles)
+            ImportSource source, ImportTargets targets, Folder folder, Identity identity, boolean hasUnknownFiles)
             throws IOException {
+        String name = folder.name();
         String guid = identity.guid();
         ImportProgress origin = describeSource(name, identity);
         Optional<FolderEntry> earlierTarget = targets.findFolder(origin);
@@ -422,7 +425,7 @@ public final class MailboxImporter {
         int folderId = earlierTarget
                 .map(FolderEntry::getFolderId)
                 .orElseGet(() -> client.findFolderId(name, MailboxReply.Status.NO_SUCH_TARGET));
-        run.targetFolderIds.add(folderId);
+        run.targetFolderIds.put(folder, folderId);
         MailboxReply target = client.peekState(folderId);
         if (deletedImport.isPresent() && target.getState().getSourceUidValidity() == 0) {
             client.executeCommand(MailboxCommand.newBuilder()
@@ -472,9 +475,27 @@ public final class MailboxImporter {
         }
     }
 
+    private void assignSpecialUse(String attribute, Folder folder) {
+        Integer folderId = run.targetFolderIds.get(folder);
+        if (folderId == null) {
+            return;
+        }
+        try {
+            client.executeCommand(MailboxCommand.newBuilder()
+                    .setSetSpecialUse(
+                            SpecialUse.newBuilder().setAttribute(attribute).setFolderId(folderId)));
+        } catch (MailboxException rejection) {
+            if (rejection.getStatus() != MailboxReply.Status.UNSUPPORTED) {
+                throw rejection;
+            }
+            warnings.add("folder=%s gets %s from an import once all nodes are upgraded."
+                    .formatted(folder.name(), attribute));
+        }
+    }
+
     private void reportRemovedFolders(ImportTargets targets) {
         for (FolderEntry folder : targets.listImportedFolders()) {
-            if (!run.targetFolderIds.contains(folder.getFolderId())) {
+            if (!run.targetFolderIds.containsValue(folder.getFolderId())) {
                 warnings.add("folder=%s is from an earlier import and not in this source. It is kept."
                         .formatted(folder.getName()));
             }

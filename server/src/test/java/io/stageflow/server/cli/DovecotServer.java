@@ -104,7 +104,7 @@ final class DovecotServer implements AutoCloseable {
                 """.formatted(directory, user, group, port, tlsPort));
         Files.write(
                 directory.resolve("users"),
-                Stream.of("alice", "bob", "carol", "dave", "erin", "frank", "grace")
+                Stream.of("alice", "bob", "carol", "dave", "erin", "frank", "grace", "heidi")
                         .map(login -> login + ":{PLAIN}" + PASSWORD)
                         .toList());
         Path outputFile = directory.resolve("output.log");

@@ -209,6 +209,19 @@ class ImapImportTest {
     }
 
     @Test
+    void keepsASpecialUseUntilItsFolderIsDeleted() throws Exception {
+        dovecot.runImap("heidi", "CREATE \"Sent Items\"", "CREATE Sent", "CREATE Trash", formatAppend("INBOX", 1, 1));
+        runImport("--uid-validity keep user8@example.test heidi").assertResult(0, "1 messages imported");
+        String list = "LIST (SPECIAL-USE) \"\" *";
+        List<String> expected = List.of(
+                "* LIST (\\HasNoChildren \\Junk) . Junk",
+                "* LIST (\\HasNoChildren \\Sent) . Mine",
+                "* LIST (\\HasNoChildren \\Trash) . Trash");
+        assertThat(cluster.runImap("user8", "RENAME \"Sent Items\" Mine", list)).isEqualTo(expected);
+        assertThat(cluster.runImap("user8", "DELETE Mine", list)).contains("* LIST (\\HasNoChildren \\Sent) . Sent");
+    }
+
+    @Test
     void verifiesTheCertificateAndItsName() throws Exception {
         Path otherCertificate = directory.resolve("other.pem");
         Certificates.createLoopbackCertificate(otherCertificate, directory.resolve("other.key"));

@@ -6,11 +6,13 @@ import io.stageflow.core.graph.KeyedState;
 import io.stageflow.mail.mailbox.FolderGuid;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.SpecialUses;
 import io.stageflow.mail.mailbox.stage.CatalogStore.NameRange;
 import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.SpecialUse;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -36,6 +38,7 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
             case RENAME_FOLDER -> renameFolder(command, reply);
             case SUBSCRIBE -> setSubscription(command.getSubscribe(), true);
             case UNSUBSCRIBE -> setSubscription(command.getUnsubscribe(), false);
+            case SET_SPECIAL_USE -> setSpecialUse(command.getSetSpecialUse());
             case SET_DELETED_IMPORT -> ImportRecords.setDeletedImport(state, command.getSetDeletedImport());
             case SET_IMPORTED_FILES -> ImportedFileTable.setFiles(state, command.getSetImportedFiles());
             case CLEAR_IMPORTED_FILES -> reply.setIsIncomplete(ImportedFileTable.deletePage(state));
@@ -161,6 +164,12 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
     private void setSubscription(String name, boolean isSubscribed) {
         FolderCatalog catalog = CatalogStore.readExcerpt(state, NameRange.ofName(name));
         CatalogStore.writeExcerpt(state, catalog, CatalogChanges.setSubscription(catalog, name, isSubscribed));
+    }
+
+    private void setSpecialUse(SpecialUse use) {
+        CommandConditions.requireVersion4(state);
+        FolderCatalog catalog = CatalogStore.readExcerpt(state);
+        CatalogStore.writeExcerpt(state, catalog, SpecialUses.assignFolder(catalog, use));
     }
 
     private FolderWriter openFolder(int folderId) {
