@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /** The admin routes that import and export mailboxes. They reach only files below {@code rootDirectory}. */
@@ -36,6 +37,9 @@ public record MigrationRoutes(
         Cache<String, ExportRun> exportsByQuery) {
     /** Shorter than the client's timeout. The client repeats a request that is not complete. */
     private static final long REQUEST_NANOS = Duration.ofSeconds(45).toNanos();
+
+    /** Also shorter than the client's timeout, which one listing or message of a slow IMAP server can exceed. */
+    private static final Duration POLL_TIMEOUT = Duration.ofMinutes(1);
 
     private static final Duration RUN_TIMEOUT = Duration.ofMinutes(2);
 
@@ -67,9 +71,14 @@ public record MigrationRoutes(
             operations.requireSlots();
             return transferMailbox(exchange, true);
         });
+        PolledCalls<TransferProgress> imapCalls = new PolledCalls<>(POLL_TIMEOUT);
         server.addBinaryRoute(IMAP_IMPORT_PATH, request -> {
             operations.requireSlots();
-            return Json.MAPPER.writeValueAsBytes(importFromImap(Json.MAPPER.readValue(request, ImapImport.class)));
+            ImapImport call = Json.MAPPER.readValue(request, ImapImport.class);
+            TransferProgress progress = imapCalls
+                    .pollCall(call.toString(), () -> importFromImap(call))
+                    .orElseGet(() -> new TransferProgress(0, /* isComplete= */ false, List.of(), List.of()));
+            return Json.MAPPER.writeValueAsBytes(new Result(call.account().toString(), progress));
         });
         server.addRoute("POST", "/mailbox/export", exchange -> transferMailbox(exchange, false));
     }
@@ -95,19 +104,20 @@ public record MigrationRoutes(
                 : defaultValue;
     }
 
-    private Result importFromImap(ImapImport request) throws InterruptedException {
+    private TransferProgress importFromImap(ImapImport request) throws InterruptedException {
         String mailbox = findMailbox(request.address());
-        BooleanSupplier mayContinue = startDeadline();
+        // The deadline starts at its first check, so that a slow listing leaves time for messages.
+        AtomicLong startNanos = new AtomicLong();
+        BooleanSupplier mayContinue = () ->
+                startNanos.compareAndSet(0, System.nanoTime()) || System.nanoTime() - startNanos.get() < REQUEST_NANOS;
         try (ImapSource source = new ImapSource(request.account())) {
-            return new Result(
-                    request.account().toString(),
-                    continueImport(
-                            mailbox,
-                            request.runId(),
-                            request.account(),
-                            request.options(),
-                            mayContinue,
-                            importer -> importer.importMailbox(source)));
+            return continueImport(
+                    mailbox,
+                    request.runId(),
+                    request.account(),
+                    request.options(),
+                    mayContinue,
+                    importer -> importer.importMailbox(source));
         } catch (IOException failure) {
             throw new UserError(UserError.describeFailure(failure), failure);
         }
@@ -157,12 +167,6 @@ public record MigrationRoutes(
                 .orElseThrow(() -> new UserError("the directory has no user " + address));
     }
 
-    /** Returns whether a request that starts now has time left. */
-    private static BooleanSupplier startDeadline() {
-        long startNanos = System.nanoTime();
-        return () -> System.nanoTime() - startNanos < REQUEST_NANOS;
-    }
-
     private AdminServer.Response transferMailbox(HttpExchange exchange, boolean isImport) throws InterruptedException {
         Path root = rootDirectory.toAbsolutePath().normalize();
         Path maildir =
@@ -172,7 +176,8 @@ public record MigrationRoutes(
                     400, "maildir=" + maildir + " is outside migration.directory=" + root);
         }
         String mailbox = findMailbox(AdminServer.getParameter(exchange, "address"));
-        BooleanSupplier mayContinue = startDeadline();
+        long startNanos = System.nanoTime();
+        BooleanSupplier mayContinue = () -> System.nanoTime() - startNanos < REQUEST_NANOS;
         try {
             return AdminServer.Response.createJson(
                     200,

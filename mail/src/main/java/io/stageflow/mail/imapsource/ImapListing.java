@@ -25,10 +25,8 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.eclipse.angus.mail.imap.protocol.MailboxInfo;
-import org.eclipse.angus.mail.imap.protocol.UIDSet;
 
-/** The UIDs of a folder. A pass holds the metadata of one page of messages, and the content of one batch. */
+/** Reads the messages of a folder. A pass holds the metadata of one page of messages, and the content of one batch. */
 final class ImapListing implements ImportSource.Listing {
     /** Ends the visit of a message that a client of the source has expunged since the listing. */
     private static final class ExpungedException extends IOException {
@@ -103,58 +101,30 @@ final class ImapListing implements ImportSource.Listing {
     private static final int PAGE_MESSAGE_COUNT = 700;
 
     private static final int BATCH_SIZE_BYTES = 4 << 20;
-    private static final long MAX_UID = 0xffffffffL;
 
-    private final SourceSession session;
-    private final String name;
+    private final ExaminedFolder folder;
     private final Consumer<String> onWarning;
-    private final Identity identity;
-    private final SequenceSet uids = new SequenceSet();
     private final NavigableMap<Long, ListedMessage> page = new TreeMap<>();
     private final Map<Long, ByteBuffer> contentsByUid = new HashMap<>();
-    private int listedCount;
-    private long lastListedUid;
     private long lastBatchUid;
 
-    /** {@code name} is the server's own, and {@code status} has the folder's GUID. */
-    ImapListing(SourceSession session, String name, Identity status, Consumer<String> onWarning) throws IOException {
-        this.session = session;
-        this.name = name;
+    ImapListing(ExaminedFolder folder, Consumer<String> onWarning) {
+        this.folder = folder;
         this.onWarning = onWarning;
-        MailboxInfo folder = examineFolder(status);
-        if (folder.total > 0) {
-            // No expunge changes the sequence numbers during this command (RFC 3501 7.4.1).
-            session.runCommand("FETCH 1:%d (UID)".formatted(folder.total), null, response -> {
-                long uid = new FetchedItems(response).uid;
-                if (response.getNumber() == listedCount + 1
-                        && listedCount < folder.total
-                        && uid > lastListedUid
-                        && uid <= MAX_UID) {
-                    uids.add(uid);
-                    lastListedUid = uid;
-                    listedCount++;
-                }
-            });
-        }
-        if (listedCount != folder.total) {
-            throw new IOException("the server announced %d messages, but listed only the first %d. Import again."
-                    .formatted(folder.total, listedCount));
-        }
-        identity = new Identity(folder.uidvalidity, status.guid(), Math.max(folder.uidnext - 1, lastListedUid), true);
     }
 
     @Override
     public Identity getIdentity() {
-        return identity;
+        return folder.identity;
     }
 
     @Override
     public boolean hasMessages() {
-        return listedCount > 0;
+        return !folder.uids.isEmpty();
     }
 
     private boolean hasGuids() {
-        return !identity.guid().isEmpty();
+        return !folder.identity.guid().isEmpty();
     }
 
     @Override
@@ -166,7 +136,7 @@ final class ImapListing implements ImportSource.Listing {
     public boolean visitSelectedMessages(SequenceSet selectedUids, MessageVisitor visitor)
             throws IOException, InterruptedException {
         Iterator<List<Long>> pages = FolderUids.splitBatches(
-                        SequenceSets.computeIntersection(uids, selectedUids), PAGE_MESSAGE_COUNT)
+                        SequenceSets.computeIntersection(folder.uids, selectedUids), PAGE_MESSAGE_COUNT)
                 .iterator();
         while (pages.hasNext()) {
             fetchPage(pages.next());
@@ -189,7 +159,7 @@ final class ImapListing implements ImportSource.Listing {
         lastBatchUid = 0;
         Set<Long> requestedUids = Set.copyOf(pageUids);
         String identifierItem = hasGuids() ? "X-GUID" : "BODY.PEEK[HEADER.FIELDS (MESSAGE-ID)]";
-        fetchItems(pageUids, "FLAGS INTERNALDATE RFC822.SIZE " + identifierItem, items -> {
+        folder.fetchItems(pageUids, "FLAGS INTERNALDATE RFC822.SIZE " + identifierItem, items -> {
             if (requestedUids.contains(items.uid)
                     && items.sizeBytes >= 0
                     && items.date != null
@@ -203,8 +173,9 @@ final class ImapListing implements ImportSource.Listing {
         });
         List<Long> missingUids =
                 pageUids.stream().filter(uid -> !page.containsKey(uid)).toList();
-        if (!missingUids.isEmpty() && hasAnyMessage(missingUids)) {
-            throw new IOException("the server sent no flags, date or size for uids=" + formatUids(missingUids));
+        if (!missingUids.isEmpty() && folder.hasAnyMessage(missingUids)) {
+            throw new IOException(
+                    "the server sent no flags, date or size for uids=" + ExaminedFolder.formatUids(missingUids));
         }
     }
 
@@ -222,7 +193,7 @@ final class ImapListing implements ImportSource.Listing {
             } else if (!flag.isEmpty() && !flag.equalsIgnoreCase("\\Recent")) {
                 onWarning.accept(SourceSession.escapeText(
                         "folder=%s: flag=%s is not imported, because it is not an atom of up to 100 characters."
-                                .formatted(name, flag)));
+                                .formatted(folder.name, flag)));
             }
         }
         return flags.build();
@@ -242,7 +213,7 @@ final class ImapListing implements ImportSource.Listing {
         }
         lastBatchUid = batchUids.getLast();
         try {
-            fetchItems(batchUids, formatRange(0), items -> {
+            folder.fetchItems(batchUids, formatRange(0), items -> {
                 ListedMessage message = page.get(items.uid);
                 if (message != null && items.content != null && items.content.remaining() == message.sizeBytes) {
                     contentsByUid.put(items.uid, items.content);
@@ -258,7 +229,7 @@ final class ImapListing implements ImportSource.Listing {
         List<ByteBuffer> contents = new ArrayList<>();
         String cause;
         try {
-            fetchItems(List.of(message.uid), formatRange(offset), items -> {
+            folder.fetchItems(List.of(message.uid), formatRange(offset), items -> {
                 if (items.uid == message.uid && items.content != null) {
                     contents.add(items.content);
                 }
@@ -271,7 +242,7 @@ final class ImapListing implements ImportSource.Listing {
         } catch (IOException failure) {
             cause = String.valueOf(failure.getMessage());
         }
-        if (!hasAnyMessage(List.of(message.uid))) {
+        if (!folder.hasAnyMessage(List.of(message.uid))) {
             throw new ExpungedException();
         }
         throw new IOException(
@@ -288,52 +259,5 @@ final class ImapListing implements ImportSource.Listing {
         for (int offset = content.position(); offset < content.limit(); offset += Body.CHUNK_SIZE_BYTES / 2) {
             consumer.acceptChunk(content.slice(offset, Math.min(Body.CHUNK_SIZE_BYTES / 2, content.limit() - offset)));
         }
-    }
-
-    private void fetchItems(List<Long> fetchedUids, String itemNames, Consumer<FetchedItems> onItems)
-            throws IOException {
-        runCommand(
-                "UID FETCH %s (UID %s)".formatted(formatUids(fetchedUids), itemNames),
-                response -> onItems.accept(new FetchedItems(response)));
-    }
-
-    /** Returns false only if the server confirms that all of {@code searchedUids} are expunged. */
-    private boolean hasAnyMessage(List<Long> searchedUids) throws IOException {
-        // A session may keep an expunged message until it has reported the expunge.
-        runCommand("NOOP", _ -> {});
-        List<Long> firstResults = new ArrayList<>();
-        runCommand("UID SEARCH UID " + formatUids(searchedUids), response -> {
-            if (response.keyEquals("SEARCH")) {
-                firstResults.add(response.readLong());
-            }
-        });
-        return !firstResults.equals(List.of(-1L));
-    }
-
-    private void runCommand(String command, SourceSession.ResponseHandler handler) throws IOException {
-        if (!session.isExamined(name)) {
-            examineFolder(identity);
-        }
-        session.runCommand(command, null, handler);
-    }
-
-    private MailboxInfo examineFolder(Identity expected) throws IOException {
-        MailboxInfo folder = session.examineFolder(name);
-        if (folder.uidvalidity != expected.uidValidity() || folder.uidnext <= expected.lastUid()) {
-            session.close();
-            throw new IOException(
-                    "it was replaced or went backwards during this run: UIDVALIDITY %d and UIDNEXT %d became %d and %d. Import again."
-                            .formatted(
-                                    expected.uidValidity(),
-                                    expected.lastUid() + 1,
-                                    folder.uidvalidity,
-                                    folder.uidnext));
-        }
-        return folder;
-    }
-
-    private static String formatUids(List<Long> ascendingUids) {
-        return UIDSet.toString(UIDSet.createUIDSets(
-                ascendingUids.stream().mapToLong(Long::longValue).toArray()));
     }
 }

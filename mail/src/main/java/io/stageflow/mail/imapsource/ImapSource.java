@@ -220,7 +220,8 @@ public final class ImapSource implements ImportSource, AutoCloseable {
 
     @Override
     public Listing openListing(Folder folder) throws IOException {
-        return new ImapListing(session, getRemoteName(folder), readIdentity(folder), this::reportWarning);
+        return new ImapListing(
+                new ExaminedFolder(session, getRemoteName(folder), readIdentity(folder)), this::reportWarning);
     }
 
     private String getRemoteName(Folder folder) {

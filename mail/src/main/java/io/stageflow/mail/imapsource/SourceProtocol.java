@@ -19,8 +19,8 @@ import org.eclipse.angus.mail.util.MailLogger;
 /** One authenticated connection of Angus Mail. */
 final class SourceProtocol extends IMAPProtocol {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
-    /** Together with the duration of a call, it is shorter than the timeout of the admin client. */
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
+    /** A server may rebuild the index of a large folder before it answers. */
+    private static final Duration READ_TIMEOUT = Duration.ofMinutes(5);
 
     private static final int IMAP_PORT = 143;
     private static final int IMAPS_PORT = 993;

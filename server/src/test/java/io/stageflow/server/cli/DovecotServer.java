@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 final class DovecotServer implements AutoCloseable {
     static final Path PROGRAM = Path.of("/usr/sbin/dovecot");
     static final String PASSWORD = "pässword of users";
+    /** The only user whose store is a Maildir. */
+    static final String MAILDIR_LOGIN = "ivan";
+
     static final String MASTER_PASSWORD = "master-secret";
 
     final int port = Ports.findFreePort();
@@ -52,7 +55,7 @@ final class DovecotServer implements AutoCloseable {
                 default_internal_group = %3$s
                 first_valid_uid = 1
                 auth_failure_delay = 0
-                mail_location = mdbox:~/mdbox
+                mail_location = mdbox:~/store
                 mail_plugins = zlib
                 mail_fsync = never
                 import_environment = TZ=Asia/Kolkata
@@ -104,8 +107,11 @@ final class DovecotServer implements AutoCloseable {
                 """.formatted(directory, user, group, port, tlsPort));
         Files.write(
                 directory.resolve("users"),
-                Stream.of("alice", "bob", "carol", "dave", "erin", "frank", "grace", "heidi")
-                        .map(login -> login + ":{PLAIN}" + PASSWORD)
+                Stream.of("alice", "bob", "carol", "dave", "erin", "frank", "grace", "heidi", MAILDIR_LOGIN)
+                        .map(login -> login + ":{PLAIN}" + PASSWORD
+                                + (login.equals(MAILDIR_LOGIN)
+                                        ? "::::::userdb_mail=maildir:~/store userdb_zlib_save="
+                                        : ""))
                         .toList());
         Path outputFile = directory.resolve("output.log");
         process = new ProcessBuilder(PROGRAM.toString(), "-F", "-c", configuration.toString())
@@ -127,7 +133,7 @@ final class DovecotServer implements AutoCloseable {
     }
 
     Path getStore(String login) {
-        return directory.resolve("mail/" + login + "/mdbox");
+        return directory.resolve("mail/" + login + "/store");
     }
 
     List<String> runImap(String login, String... commands) throws IOException {

@@ -222,6 +222,21 @@ class ImapImportTest {
     }
 
     @Test
+    void continuesTheImportOfAMaildir() throws Exception {
+        String login = DovecotServer.MAILDIR_LOGIN;
+        dovecot.runImap(login, formatAppend("INBOX", 1, 1), formatAppend("INBOX", 2, 1), "EXAMINE INBOX");
+        runProgram("cp", "-a", dovecot.getStore(login), Files.createDirectories(directory.resolve("data-0/migration")));
+        cluster.runCommand("mailbox import --uid-validity keep user9@example.test store")
+                .assertResult(0, "2 messages imported");
+        // Only the record of its file shows that this message was imported.
+        cluster.runImap("user9", "SELECT INBOX", "STORE 1 +FLAGS (\\Deleted)", "EXPUNGE");
+        dovecot.runImap(login, formatAppend("INBOX", 3, 1));
+
+        runImport("user9@example.test " + login).assertResult(0, "1 messages imported");
+        assertThat(cluster.runImap("user9", "EXAMINE INBOX", "UID SEARCH ALL")).contains("* SEARCH 2 3");
+    }
+
+    @Test
     void verifiesTheCertificateAndItsName() throws Exception {
         Path otherCertificate = directory.resolve("other.pem");
         Certificates.createLoopbackCertificate(otherCertificate, directory.resolve("other.key"));
