@@ -1,0 +1,53 @@
+# An import reads a Maildir or an IMAP server through one interface
+
+## Problem
+
+The import read only plain Maildirs. A provider with mdbox or compressed files had to convert its whole store first, or copy with APPEND,
+which loses UIDs and UIDVALIDITY, so that every client downloads its mail again. The Maildir importer's rules for renames, rollbacks and expunges
+had taken [a series of bugs](imported-files.md) to get right, and a second importer would have repeated them.
+
+## Decision
+
+`MailboxImporter` reads an `ImportSource`: folders with an identity, and listings of messages with an id. `MaildirSource` and `ImapSource` implement it.
+The existing import tests passed with only the class renamed.
+
+| Rejected on paper | Why |
+|---|---|
+| A staging Maildir | It needs disk for a second, uncompressed copy that must last between runs and that erasure does not reach. It holds 26 keywords and no time zone. Its own synchronization needs the rules for rollbacks and renames again |
+| The command reads the source and uploads | Every byte crosses the admin API, and the rules would run away from the mailbox client. The password would stay off the node |
+| CONDSTORE for later runs | It shows no reused UID, so the comparison must list everything anyway |
+| Angus Mail's `IMAPFolder` | It keeps an object per message. Its `Protocol.command` holds all responses and skips one that it cannot parse, and its date item drops the zone |
+
+The library provides TLS, SASL, literals and tokens. By default it retries a certificate that a given socket factory has refused with Java's trust store, which is turned off.
+
+- **Absence needs proof.** The UIDs come from `FETCH 1:EXISTS (UID)`, during which no expunge may renumber, and their count must match. A message
+  that a later command omits is skipped only if `UID SEARCH` confirms its expunge.
+- **Content must have its `RFC822.SIZE`.** A failed batch is discarded and fetched message by message on a new connection if need be, because Dovecot disconnects
+  at a damaged message, and a batch's failure does not name it.
+- **Ids** are Dovecot's `X-GUID` of folders and messages. They equal those in its Maildir, so an import from a copy of the files continues over IMAP. Elsewhere
+  a message's id hashes its size, date and Message-ID, and a folder has none. A new folder with the UIDVALIDITY of a vanished one is then refused, since either guess could duplicate or expunge.
+- **Special uses** followed from names. Renaming `Sent Items` to `Sent` would cost clients their cache and break scripts, so the catalog stores one folder id per attribute.
+  `\Junk` stays with the folder that receives spam.
+- **Memory** per import is the UID ranges, the metadata of 700 messages and 4 MiB of content; larger messages come in ranges. A repeated run also holds
+  the folder's recorded ids and flags, as for a Maildir.
+
+## What the second source showed
+
+- A message that moves to a folder created after the folder list was read looked expunged, also in a Maildir. The list is now read again after the comparisons.
+- Nothing checked that a folder was still the compared one when a later phase opened it. Each phase now checks its identity.
+- The first version ran inside the admin request, like the Maildir's. A listing that takes over 2 minutes would have restarted for ever, and one over 45 s
+  would have left no time for a message. The request now polls the call, whose deadline starts at its first check.
+
+## Time
+
+Three local nodes, Dovecot 2.3.19 (mdbox, gzip, TLS) and the command shared 4 CPUs, with all files on tmpfs, so fsync was free and the round trip near zero.
+The figures compare the sources and are no benchmark of the import. Seconds for three alternating runs, including about 1 s for the command's start; the first ran on cold nodes.
+
+| Mail | Maildir | IMAP | Maildir, repeated | IMAP, repeated |
+|---|---|---|---|---|
+| 100 messages of 4 KB | 1.2, 1.1, 1.0 | 1.9, 1.4, 1.2 | 1.2, 1.3, 1.0 | 1.4, 1.2, 1.2 |
+| 100 such mailboxes | 3.7, 2.2, 2.2 | 7.6, 3.6, 3.1 | 2.5, 1.9, 1.4 | 4.6, 2.8, 2.3 |
+| 100,000 messages, 408 MiB | 11.5, 14.6, 9.4 | 18.2, 13.1, 12.8 | 3.8, 4.5, 2.9 | 3.7, 3.8, 3.8 |
+| 4 messages of 49 MiB | 2.2, 2.0, 2.1 | 5.1, 4.7, 5.3 | 0.9, 1.0, 1.1 | 1.1, 1.2, 1.3 |
+
+The large messages were not profiled. Dovecot decompresses them, and each range waits for the previous one's upload.
