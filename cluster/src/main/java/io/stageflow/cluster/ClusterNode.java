@@ -151,7 +151,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     /** Must precede {@link #start}, so that the archive gets every release. */
     public void enableArchive(ArchiveSettings settings) {
         Archive created =
-                new Archive(environment, membership, log, keyedClient, administration.getMapGroup(), settings);
+                new Archive(environment, rpc, membership, log, keyedClient, administration.getMapGroup(), settings);
         created.start();
         archive = created;
     }

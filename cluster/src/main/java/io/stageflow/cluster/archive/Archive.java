@@ -15,6 +15,7 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.partition.PartitionClient;
+import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.topology.MapGroup;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
@@ -62,6 +63,7 @@ public final class Archive implements RecordArchive {
     private final ArchiveContext context;
     private final Membership membership;
     private final ReplicatedLog log;
+    private final WritePermit permit;
     private final StoreOwnership ownership;
     private final Archiver archiver;
     private final ArchiveReader reader;
@@ -71,6 +73,7 @@ public final class Archive implements RecordArchive {
 
     public Archive(
             NodeEnvironment environment,
+            Rpc rpc,
             Membership membership,
             ReplicatedLog log,
             PartitionClient partitions,
@@ -84,7 +87,8 @@ public final class Archive implements RecordArchive {
                 new Catalog(environment, partitions),
                 new ArchiveObjects(settings.store(), membership.getMap().creationId(), environment.getMetrics()),
                 environment.createLowPriorityExecutor("archive"));
-        ownership = new StoreOwnership(context, membership, mapGroup, Archiver.computeRoundInterval(context));
+        permit = new WritePermit(environment, rpc, membership);
+        ownership = new StoreOwnership(context, membership, mapGroup, permit, Archiver.computeRoundInterval(context));
         archiver = new Archiver(context, membership, log, ownership);
         reader = new ArchiveReader(context, ownership);
     }
@@ -98,6 +102,7 @@ public final class Archive implements RecordArchive {
 
     public void start() {
         log.setArchive(this);
+        permit.start();
         archiver.start();
     }
 
@@ -162,6 +167,12 @@ public final class Archive implements RecordArchive {
     @Override
     public CompletableFuture<Void> addRelease(MessageId messageId, RecordReleases releases) {
         return context.catalog().addRelease(messageId, releases);
+    }
+
+    /** See {@link StoreOwnership#resumeWrites}. */
+    public CompletableFuture<Boolean> resumeWrites() {
+        requireFormat(membership.getMap());
+        return ownership.resumeWrites().thenApply(_ -> true);
     }
 
     /** See {@link StoreOwnership#takeOverStore}. A store may always be empty while the nodes have every record. */

@@ -16,6 +16,8 @@ public final class ArchiveException extends IOException {
          * another copy of the cluster.
          */
         WRONG_STORE,
+        /** All nodes were down, and no operator has confirmed since that this cluster is not a clone. */
+        NOT_RESUMED,
         /** The bucket keeps deleted objects, and with them the keys of erased records. */
         BUCKET_VERSIONED,
         DAMAGED_OBJECT

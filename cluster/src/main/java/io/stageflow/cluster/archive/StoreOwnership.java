@@ -25,31 +25,33 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The catalog names a marker object, which the cluster replaces every one or two intervals. A mistyped bucket, an
  * empty mount point and a copy of the store lack the current marker. So does the store itself for a clone of the
- * cluster, a restore of its disks or a catalog that has lost commits, since those name an earlier one. A new process
- * changes nothing until its cluster has replaced the marker, or has kept it for so long that a running original would
- * have.
+ * cluster, a restore of its disks or a catalog that has lost commits, since those name an earlier one. A clone whose
+ * original is stopped does name the current one, but lacks the {@link WritePermit}.
  */
 final class StoreOwnership {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreOwnership.class);
     private static final Pattern MARKER_NAME = Pattern.compile("(\\d{1,18})-[0-9a-f]{16}");
 
-    /** For how many intervals a check stays valid, and a new process awaits another copy of the cluster. */
+    /** For how many intervals a check stays valid. */
     private static final int VALID_INTERVAL_COUNT = 5;
 
     private final ArchiveContext context;
     private final Membership membership;
     private final MapGroup mapGroup;
+    private final WritePermit permit;
     private final Duration interval;
     private @Nullable String lastMarkerName;
-    private long firstCheckNanos;
+
     private long lastCheckNanos;
-    private boolean isConfirmed;
+    private boolean hasCurrentMarker;
     private @Nullable IOException failure;
 
-    StoreOwnership(ArchiveContext context, Membership membership, MapGroup mapGroup, Duration interval) {
+    StoreOwnership(
+            ArchiveContext context, Membership membership, MapGroup mapGroup, WritePermit permit, Duration interval) {
         this.context = context;
         this.membership = membership;
         this.mapGroup = mapGroup;
+        this.permit = permit;
         this.interval = interval;
     }
 
@@ -75,9 +77,9 @@ final class StoreOwnership {
                 });
     }
 
-    /** Returns why the last check of the store has failed. */
+    /** Returns why the last check of the store has failed, or why this node only reads it. */
     Optional<IOException> findFailure() {
-        return Optional.ofNullable(failure);
+        return Optional.ofNullable(failure).or(permit::findFailure);
     }
 
     boolean hasFoundStore() {
@@ -88,13 +90,24 @@ final class StoreOwnership {
 
     /** Throws unless this node may change the store now. */
     void requireOwnership() {
-        if (!isConfirmed
+        if (!permit.isGranted()) {
+            throw new UnavailableException("this node has no permit to change the store; see `archive status`");
+        }
+        if (!hasCurrentMarker
                 || getNanoTime() - lastCheckNanos > VALID_INTERVAL_COUNT * interval.toNanos()
                 || !membership.getMap().hasArchive()) {
             throw new UnavailableException(
-                    "awaiting the proof that no other copy of this cluster uses the store, which takes up to %d s"
-                            .formatted((VALID_INTERVAL_COUNT + 1) * interval.toSeconds()));
+                    "awaiting the next check of the store's marker, within %d s".formatted(interval.toSeconds()));
         }
+    }
+
+    /** Lets the cluster change the store again after all nodes were down, unless another copy of it has done so. */
+    CompletableFuture<Void> resumeWrites() {
+        long startNanos = getNanoTime();
+        return verifyStore().thenAccept(row -> {
+            permit.grant();
+            recordMarker(row.value().getMarkerName(), startNanos);
+        });
     }
 
     /** Fails with an {@link ArchiveException} unless the store has the current marker. Changes nothing in the store. */
@@ -124,7 +137,8 @@ final class StoreOwnership {
                                                             getNumber(
                                                                     row.value().getMarkerName()),
                                                             Math::max));
-                        }));
+                        }))
+                .thenRun(permit::grant);
     }
 
     private CompletableFuture<?> runCheck() {
@@ -135,7 +149,9 @@ final class StoreOwnership {
                                 && !membership.getMap().hasArchive()
                         ? claimUnusedStore(row)
                         : verifyMarker(row).thenCompose(verified -> confirmMarker(verified, startNanos)))
-                .thenCompose(_ -> isConfirmed && !membership.getMap().hasArchive()
+                .thenCompose(_ -> permit.isGranted()
+                                && hasCurrentMarker
+                                && !membership.getMap().hasArchive()
                         ? mapGroup.changeMap(ClusterMap::withArchive)
                         : CompletableFuture.completedFuture(membership.getMap()));
     }
@@ -143,14 +159,12 @@ final class StoreOwnership {
     private CompletableFuture<Void> confirmMarker(Catalog.Row<StoreRow> row, long startNanos) {
         String name = row.value().getMarkerName();
         boolean isUnchanged = name.equals(lastMarkerName);
-        if (lastMarkerName == null) {
-            firstCheckNanos = startNanos;
-        } else {
-            isConfirmed |= !isUnchanged || startNanos - firstCheckNanos >= VALID_INTERVAL_COUNT * interval.toNanos();
+        if (getNumber(name) == 1 && !membership.getMap().hasArchive()) {
+            // The store has only its first marker, and the process that wrote it may have ended.
+            permit.grant();
         }
-        lastMarkerName = name;
-        lastCheckNanos = startNanos;
-        return isConfirmed && isUnchanged
+        recordMarker(name, startNanos);
+        return permit.isGranted() && isUnchanged && membership.getMap().hasArchive()
                 ? replaceMarker(row, getNumber(name) + 1)
                 : CompletableFuture.completedFuture(null);
     }
@@ -160,7 +174,7 @@ final class StoreOwnership {
         return context.runBlocking(context.objects()::listMarkers)
                 .thenCompose(names -> names.stream().anyMatch(name -> getNumber(name) > 1)
                         ? verifyMarker(row).thenRun(() -> {})
-                        : replaceMarker(row, 1));
+                        : replaceMarker(row, 1).thenRun(permit::grant));
     }
 
     private CompletableFuture<Catalog.Row<StoreRow>> readRow() {
@@ -189,7 +203,7 @@ final class StoreOwnership {
                             if (!current.value().equals(row.value())) {
                                 return verifyMarker(current);
                             }
-                            isConfirmed = false;
+                            hasCurrentMarker = false;
                             return CompletableFuture.failedFuture(createRefusal(describeAbsence(name)));
                         }));
     }
@@ -215,11 +229,13 @@ final class StoreOwnership {
                                 row, row.value().toBuilder().setMarkerName(name).build()))
                 .thenCompose(_ -> context.runBlocking(
                         () -> deleteEarlierMarkers(row.value().getMarkerName(), name)))
-                .thenRun(() -> {
-                    isConfirmed = true;
-                    lastMarkerName = name;
-                    lastCheckNanos = startNanos;
-                });
+                .thenRun(() -> recordMarker(name, startNanos));
+    }
+
+    private void recordMarker(String name, long checkStartNanos) {
+        hasCurrentMarker = true;
+        lastMarkerName = name;
+        lastCheckNanos = checkStartNanos;
     }
 
     private boolean deleteEarlierMarkers(String previousName, String currentName) throws IOException {

@@ -41,6 +41,7 @@ public final class ArchiveRoutes {
                         operations.runOnAllNodes(STATUS_OPERATION, "", Archive.Status.class, STATUS_TIMEOUT).stream()
                                 .map(result -> new NodeState(result.nodeId(), result.value(), result.error()))
                                 .toList()));
+        server.addRoute("POST", "/archive/resume", _ -> createResponse(Archive::resumeWrites));
         server.addRoute("POST", "/archive/take-over", exchange -> {
             boolean allowsEmptyStore = AdminServer.getParameter(exchange, "allow_empty", Settings::parseBoolean);
             return createResponse(archive -> archive.takeOverStore(allowsEmptyStore));

@@ -40,6 +40,18 @@ final class ArchiveCommand {
     }
 
     @Command(
+            name = "resume",
+            description =
+                    "Archive and erase again after all nodes were down. Never run it on a clone, which would erase its original's mail.")
+    void resumeWrites(@Mixin AdminOptions admin) throws IOException, InterruptedException {
+        try (AdminClient client = admin.createClient()) {
+            admin.printResult(
+                    repeatRequest(client, "POST", "/archive/resume", Map.of(), Boolean.class),
+                    () -> System.out.println("Archiving and its erasure continue."));
+        }
+    }
+
+    @Command(
             name = "take-over",
             description =
                     "Make this cluster the owner of its store, after a restore or a change of archive.url. Any other copy of the cluster loses the store, and this one erases what it expunges.")

@@ -42,6 +42,8 @@ class ArchiveCommandTest {
                 cluster.startNode(nodeId);
             }
             waitForVerification(cluster, "2 have no copy on a node");
+            cluster.runCommand("archive status").assertResult(1, "run `archive resume`");
+            cluster.runCommand("archive resume").assertResult(0, "continue");
             cluster.waitUntil("cluster list-lost", result -> result.exitCode() == 0);
             assertThat(cluster.runImap("user1", "EXAMINE INBOX", "SEARCH BODY archivedword", "FETCH 1 BODY[TEXT]"))
                     .contains("* SEARCH 1", "archivedword");

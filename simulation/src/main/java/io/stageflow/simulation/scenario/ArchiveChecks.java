@@ -46,7 +46,29 @@ final class ArchiveChecks {
         Map<MessageId, byte[]> records = evicted.isEmpty() ? Map.of() : store.decryptRecords();
         evicted.forEach(operation -> Invariant.EVICTED_RECORD_IS_ARCHIVED.check(
                 cluster.simulation, records.containsKey(getMessageId(operation)), operation::toString));
+        resumeIfAllWereDown();
         cluster.simulation.schedule(CHECK_INTERVAL, this::checkEvictionsRepeatedly);
+    }
+
+    /** Acts as the operator. A failed command is repeated with the next check. */
+    private void resumeIfAllWereDown() {
+        List<SimulatedMachine<Client>> running = cluster.listMachines().stream()
+                .filter(SimulatedMachine::isRunning)
+                .toList();
+        if (!running.isEmpty()
+                && running.stream()
+                        .allMatch(machine ->
+                                machine.getNode().node.findArchive().orElseThrow().getStatus().problems().stream()
+                                        .anyMatch(problem -> problem.contains("archive resume")))) {
+            running.forEach(machine -> Futures.handleResult(
+                    machine.getProcess(),
+                    CompletableFuture.completedFuture(
+                                    machine.getNode().node.findArchive().orElseThrow())
+                            .thenComposeAsync(
+                                    Archive::resumeWrites, machine.getProcess().getEventLoop()),
+                    _ -> {},
+                    _ -> {}));
+        }
     }
 
     /** Returns the evicted operations whose body is in the files of some node. */

@@ -51,6 +51,10 @@ abstract class ArchiveFixture {
         return cluster.findFailure(node -> node.findArchive().orElseThrow().takeOverStore(allowsEmptyStore));
     }
 
+    Optional<Throwable> findResumeFailure() {
+        return cluster.findFailure(node -> node.findArchive().orElseThrow().resumeWrites());
+    }
+
     /** Counts the later requests for the objects of blocks. */
     AtomicInteger countBlockRequests() {
         AtomicInteger requestCount = new AtomicInteger();
@@ -147,6 +151,7 @@ abstract class ArchiveFixture {
         }
         cluster.machines.startNodes();
         cluster.awaitReady();
+        assertThat(findResumeFailure()).isEmpty();
     }
 
     /** A second call for a damaged object restores it. */

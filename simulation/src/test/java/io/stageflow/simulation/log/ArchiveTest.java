@@ -233,8 +233,7 @@ class ArchiveTest extends ArchiveFixture {
         damageObject(name, /* isMissing= */ false);
 
         assertThat(findReadFailure(elements.getFirst())).isInstanceOf(BodyUnreadableException.class);
-        // No node changes the store in the first 12 s after a start of all.
-        cluster.simulation.advanceTime(Duration.ofSeconds(15));
+
         assertThat(verifyArchive(true).getFirst().problems()).isNotEmpty();
         cluster.simulation.advanceTime(ERASURE_PERIOD);
         damageObject(name, /* isMissing= */ false);
@@ -391,7 +390,9 @@ class ArchiveTest extends ArchiveFixture {
         cluster.simulation.advanceTime(ERASURE_PERIOD);
 
         assertThat(store.decryptRecords()).containsOnlyKeys(listMessageIds(elements.subList(1, 2)));
-        assertThat(listMarkers()).isNotEmpty().doesNotContain(originalMarker);
+        assertThat(listMarkers()).doesNotContain(originalMarker);
+        // The store has two while one replaces the other.
+        cluster.waitUntil(() -> listMarkers().size() == 1);
         assertThat(cluster.machines.sumMetric("archive_failing")).isZero();
     }
 

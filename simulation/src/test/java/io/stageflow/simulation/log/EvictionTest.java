@@ -14,6 +14,7 @@ import io.stageflow.core.graph.Upload;
 import io.stageflow.simulation.SimulatedBlobStore;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -370,6 +371,79 @@ class EvictionTest extends ArchiveFixture {
         assertThat(store.decryptRecords())
                 .hasSize(3)
                 .doesNotContainKey(listMessageIds(evicted).getFirst());
+    }
+
+    @Test
+    void aCloneOfAllVolumesChangesNothingWhileItsOriginalIsStopped() {
+        List<Element> elements = sendRequests("a", 2, 1000);
+        awaitEvicted(elements);
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+        cluster.machines.listMachines().forEach(SimulatedMachine::kill);
+        List<SimulatedMachine.StorageImage> original = snapshotMachines();
+        List<String> objectNames = listObjects("");
+
+        cluster.machines.startNodes();
+        cluster.awaitReady();
+        cluster.assertReadable(elements);
+        cluster.releaseElements("a", elements);
+        sendRequests("b", 1, 1000);
+        cluster.simulation.advanceTime(ERASURE_PERIOD.multipliedBy(2));
+
+        assertThat(listObjects("")).isEqualTo(objectNames);
+        assertThat(cluster.machines.sumMetric("archive_failing")).isEqualTo(3);
+
+        restoreCluster(original);
+        cluster.assertReadable(elements);
+        assertThat(findResumeFailure()).isEmpty();
+        cluster.releaseElements("a", elements.subList(0, 1));
+        cluster.sendRequests(1, List.of("c"), 1, 1000);
+        awaitEvicted(cluster.awaitElements("c", 1));
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+        assertThat(store.decryptRecords())
+                .hasSize(2)
+                .containsKey(listMessageIds(elements).getLast());
+        assertThat(cluster.machines.sumMetric("archive_failing")).isZero();
+    }
+
+    @Test
+    void aCloneCannotResumeOnceItsOriginalHasReplacedTheMarker() {
+        awaitEvicted(sendRequests("a", 1, 1000));
+        List<SimulatedMachine.StorageImage> images = snapshotMachines();
+        cluster.simulation.advanceTime(MIN_AGE);
+
+        restoreCluster(images);
+
+        assertThat(findResumeFailure()).get().asString().contains("another copy of this cluster has used it");
+    }
+
+    @Test
+    void aRollingRestartNeedsNoResumeEvenWhileTheStoreIsDown() {
+        store.setUnavailableNames(_ -> true);
+        for (int round = 0; round < 3; round++) {
+            cluster.machines.listMachines().forEach(this::restartMachine);
+        }
+        store.setUnavailableNames(_ -> false);
+
+        awaitEvicted(sendRequests("a", 1, 1000));
+        cluster.waitUntil(() -> cluster.machines.sumMetric("archive_failing") == 0);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "AR2", message = "records that no key refers to")
+    void erasesARecordWhoseDeliveryARestoreUndid() {
+        awaitEvicted(sendRequests("a", 1, 1000));
+        List<SimulatedMachine.StorageImage> images = snapshotMachines();
+        List<Element> undone = sendRequests("b", 1, 1000);
+        awaitEvicted(undone);
+
+        restoreCluster(images);
+        assertThat(findTakeoverFailure(false)).isEmpty();
+        cluster.simulation.advanceTime(ERASURE_PERIOD.multipliedBy(2));
+
+        assertThat(cluster.queryKey("b").elements()).isEmpty();
+        assertThat(store.decryptRecords().keySet())
+                .as("records that no key refers to")
+                .doesNotContainAnyElementsOf(listMessageIds(undone));
     }
 
     @Test
