@@ -70,8 +70,9 @@ final class BlockObjects {
             }
         }
         // An index that was never committed may name a pack that a committed one has replaced.
-        laterIndexes.forEach(later -> index.mergeIndex(later, isUsable.and(listedNames::contains), isOnNodes));
-        laterIndexes.forEach(later -> index.mergeIndex(later, isUsable, isOnNodes));
+        laterIndexes.forEach(
+                later -> index.mergeIndex(later, isUsable.and(listedNames::contains), isOnNodes, row.getGeneration()));
+        laterIndexes.forEach(later -> index.mergeIndex(later, isUsable, isOnNodes, row.getGeneration()));
         if (laterIndexes.stream().anyMatch(later -> later.getRecordCount() >= row.getRecordCount())) {
             indexDamage = null;
         }
@@ -162,7 +163,7 @@ final class BlockObjects {
     /** Uploads the index, reads it back, and returns the row that names it. */
     BlockRow uploadIndex(long nonce) throws Exception {
         ObjectName.Index name = new ObjectName.Index(getNextGeneration(), nonce, index.getSlotCount());
-        objects.putObject(block, name, index.encodeIndex()).call();
+        objects.putObject(block, name, index.encodeIndex(name.generation())).call();
         return row.toBuilder()
                 .setGeneration(name.generation())
                 .setIndexName(name.toString())

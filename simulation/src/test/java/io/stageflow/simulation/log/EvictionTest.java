@@ -429,6 +429,50 @@ class EvictionTest extends ArchiveFixture {
     }
 
     @Test
+    void aRestoreUndoesTheLaterReleasesOfAnEvictedRecordButNotTheEarlierOnes() {
+        cluster.sendRequests(0, List.of("a", "b", "c"), 1, LARGE_BODY_SIZE_BYTES);
+        List<Element> elements = cluster.awaitElements("b", 1);
+        awaitEvicted(elements);
+        cluster.releaseElements("a", cluster.awaitElements("a", 1));
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+        List<SimulatedMachine.StorageImage> images = snapshotMachines();
+        cluster.releaseElements("b", elements);
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        restoreCluster(images);
+        assertThat(findTakeoverFailure(false)).isEmpty();
+        cluster.releaseElements("c", cluster.awaitElements("c", 1));
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        cluster.assertReadable(cluster.awaitElements("b", 1));
+
+        cluster.releaseElements("b", elements);
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(store.decryptRecords()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "AR3", message = "lost items after the restore")
+    void listsARecordAsLostThatWasErasedAfterTheRestoredCopy() {
+        List<Element> elements = sendRequests("a", 2, 1000);
+        awaitEvicted(elements);
+        List<SimulatedMachine.StorageImage> images = snapshotMachines();
+        cluster.releaseElements("a", elements.subList(0, 1));
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        restoreCluster(images);
+        assertThat(findTakeoverFailure(false)).isEmpty();
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(cluster.queryKey("a").elements()).hasSize(2);
+        assertThat(cluster.runCall(node -> node.listLostItems(cluster.initialMap.findPartitionId("a"), 1))
+                        .getItemsList())
+                .as("lost items after the restore")
+                .hasSize(1);
+    }
+
+    @Test
     @ExpectedFailure(issue = "AR2", message = "records that no key refers to")
     void erasesARecordWhoseDeliveryARestoreUndid() {
         awaitEvicted(sendRequests("a", 1, 1000));

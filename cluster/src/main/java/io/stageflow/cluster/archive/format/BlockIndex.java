@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.stageflow.cluster.archive.proto.BlockRelease;
 import io.stageflow.cluster.archive.proto.IndexTrailer;
 import io.stageflow.cluster.archive.proto.RecordSummary;
+import io.stageflow.cluster.archive.proto.ReleaseStep;
 import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.store.Releases;
 import io.stageflow.core.util.SequenceSet;
@@ -75,9 +76,9 @@ public final class BlockIndex {
         return index;
     }
 
-    public ByteBuffer encodeIndex() {
+    public ByteBuffer encodeIndex(long generation) {
         IndexTrailer.Builder builder = IndexTrailer.newBuilder();
-        entries.values().forEach(entry -> builder.addRecords(entry.summary()));
+        entries.values().forEach(entry -> builder.addRecords(addReleaseStep(entry.summary(), generation)));
         groupEntriesByPack()
                 .keySet()
                 .forEach(pack -> builder.addPacksBuilder()
@@ -91,6 +92,46 @@ public final class BlockIndex {
             getSlot(sequence).encodeTo(block.getMessageId(sequence), object);
         }
         return ObjectFrame.finishObject(object.put(trailer));
+    }
+
+    /** Notes {@code generation} for the releases that no step has yet. */
+    private static RecordSummary addReleaseStep(RecordSummary summary, long generation) {
+        RecordReleases releases = summary.getReleases();
+        RecordReleases earlier = mergeSteps(summary.getReleaseStepsList());
+        if (releases.equals(earlier)) {
+            return summary;
+        }
+        return summary.toBuilder()
+                .addReleaseSteps(ReleaseStep.newBuilder()
+                        .setGeneration(generation)
+                        .setReleases(RecordReleases.newBuilder()
+                                .addAllKeys(listAdded(earlier.getKeysList(), releases.getKeysList()))
+                                .addAllShares(listAdded(earlier.getSharesList(), releases.getSharesList()))))
+                .build();
+    }
+
+    private static <T> List<T> listAdded(List<T> earlier, List<T> current) {
+        return current.stream()
+                .filter(Predicate.not(Set.copyOf(earlier)::contains))
+                .toList();
+    }
+
+    private static RecordSummary removeReleasesAfter(RecordSummary summary, long generation) {
+        List<ReleaseStep> steps = summary.getReleaseStepsList().stream()
+                .filter(step -> step.getGeneration() <= generation)
+                .toList();
+        return summary.toBuilder()
+                .clearReleaseSteps()
+                .addAllReleaseSteps(steps)
+                .setReleases(mergeSteps(steps))
+                .build();
+    }
+
+    private static RecordReleases mergeSteps(List<ReleaseStep> steps) {
+        return steps.isEmpty()
+                ? RecordReleases.getDefaultInstance()
+                : Releases.mergeReleases(
+                        steps.stream().map(ReleaseStep::getReleases).toList());
     }
 
     public int getSlotCount() {
@@ -195,19 +236,18 @@ public final class BlockIndex {
     }
 
     /**
-     * Adds the missing records of {@code other} whose pack {@code isUsable}, and its erasures and releases. It leaves
-     * those out for the records that {@code isOnNodes}, whose holders know better: after a restore of old disks, keys
-     * refer to them again.
+     * Adds the missing records of {@code other} whose pack {@code isUsable}, and its erasures. It leaves those out for
+     * the records that {@code isOnNodes}: after a restore of old disks, keys refer to them again. A restore also undoes
+     * the releases after {@code rowGeneration}. Those that it has not undone are still in the row or on the nodes.
      */
-    public void mergeIndex(BlockIndex other, Predicate<ObjectName.Pack> isUsable, LongPredicate isOnNodes) {
+    public void mergeIndex(
+            BlockIndex other, Predicate<ObjectName.Pack> isUsable, LongPredicate isOnNodes, long rowGeneration) {
         other.erasedSlots.stream()
                 .mapToLong(slotIndex -> block.getStartSequence() + slotIndex)
                 .filter(isOnNodes.negate())
                 .forEach(this::eraseRecord);
         other.entries.forEach((sequence, entry) -> {
-            RecordSummary summary = isOnNodes.test(sequence)
-                    ? entry.summary().toBuilder().clearReleases().build()
-                    : entry.summary();
+            RecordSummary summary = removeReleasesAfter(entry.summary(), isOnNodes.test(sequence) ? 0 : rowGeneration);
             if (entries.containsKey(sequence)) {
                 addReleases(sequence, summary.getReleases());
             } else if (isUsable.test(entry.slot().pack())) {
