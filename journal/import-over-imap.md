@@ -37,6 +37,7 @@ The library provides TLS, SASL, literals and tokens. By default it retries a cer
 - Nothing checked that a folder was still the compared one when a later phase opened it. Each phase now checks its identity.
 - The first version ran inside the admin request, like the Maildir's. A listing that takes over 2 minutes would have restarted for ever, and one over 45 s
   would have left no time for a message. The request now polls the call, whose deadline starts at its first check.
+  Through a proxy that stalled the listing for 130 s and passed 200 KB/s, one command then imported all 3,000 messages in 230 s.
 
 ## Time
 
