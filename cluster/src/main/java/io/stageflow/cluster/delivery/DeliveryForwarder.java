@@ -114,6 +114,8 @@ public final class DeliveryForwarder {
         metrics.registerCounter("delivery_requests", "Raft operations with deliveries that this node submitted", () ->
                 (double) operationCount);
         metrics.registerCounter("delivery_hop_retries", "Batches that this node sent again", () -> (double) retryCount);
+        metrics.registerGauge(
+                "delivery_long_rounds", "1 while this relay follows long rounds", () -> hasLongRounds() ? 1.0 : 0.0);
     }
 
     public DeliveryCredits getCredits() {

@@ -113,6 +113,10 @@ public final class MembershipService implements Membership {
                 "membership_map_epoch", "Epoch of the newest known cluster map", () -> (double) map.epoch());
         metrics.registerGauge("membership_suspected_partners", "Partners that have missed three heartbeats", () ->
                 (double) partnerIds.stream().filter(this::isSuspected).count());
+        metrics.registerGauge(
+                "membership_node_idle",
+                "1 while periodic tasks run less often",
+                () -> environment.getLoadMonitor().idleness.isIdle() ? 1.0 : 0.0);
     }
 
     public void startHeartbeats() {

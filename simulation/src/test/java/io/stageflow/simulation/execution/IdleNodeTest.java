@@ -80,6 +80,7 @@ class IdleNodeTest {
         LoadFixture fixture = new LoadFixture(NODE_COUNT, false, (_, _) -> {});
         fixture.simulation.advanceTime(Duration.ofSeconds(20));
         assertThat(listDetectors(fixture)).allMatch(IdleDetector::isIdle);
+        assertThat(fixture.cluster.sumMetric("membership_node_idle")).isEqualTo(NODE_COUNT);
         return fixture;
     }
 

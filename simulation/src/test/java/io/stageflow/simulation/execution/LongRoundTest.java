@@ -48,12 +48,14 @@ class LongRoundTest {
         assertThat(measurement.operationCount()).isLessThan(1.2 * longRoundCount * fixture.map.getPartitionCount());
         assertThat(measurement.maxDeliveryMillis()).isLessThan(3100);
         assertThat(measureLoad(fixture, CAPACITY).maxDeliveryMillis()).isLessThan(900);
+        assertThat(fixture.cluster.sumMetric("delivery_long_rounds")).isZero();
     }
 
     @Test
     void deliversPastAFailedRelayAndLeaderInLongRounds() {
         LoadFixture fixture = createRelayedFixture();
         fixture.runLoad(4 * CAPACITY, 10);
+        assertThat(fixture.cluster.sumMetric("delivery_long_rounds")).isPositive();
 
         fixture.cluster.getMachine(5).cutPower();
         LoadFixture.Period period = fixture.runLoad(4 * CAPACITY, 10);
