@@ -159,3 +159,9 @@ about 105, TLS 38, the log 60, sockets 52 and SMTP 36. No scheduling can double 
 
 At a tenth of peak a node uses 18-25% of its core. Waiting in epoll is 4% of that; the same code runs 1.5 to 2 times slower, probably from cold caches. An idle node's loop wakes 56 times a second
 and uses 1.2% of a core under the profiler, and scrubbing 0.5%. Neither changed.
+
+## When the loop does not run in cycles
+
+While the CPU is saturated, and deferred work has less than 40% of it, the event loop runs in *cycles* of up to 10 ms: it polls its sockets, runs all tasks,
+writes once to each peer, and sleeps. Nothing wakes it, so a batch shares each hand-off to a thread and each fsync. It does not sleep while a stage
+or the log has more work than its threads can take, or while the node is starved. `event_loop_cycle_seconds` is the interval.

@@ -332,3 +332,15 @@ Four more costs grew with the cluster. Their shares are from the profile of thos
 | Reading all 1,333 copysets for a gauge or a node's partners | 0.4% | Remembered per map |
 
 Merging the partners' refused senders (1.7%) is unchanged.
+
+## The schedule of rounds
+
+| Round | Length | Relays and leaders flush |
+|---|---|---|
+| Normal | 400 ms with up to 5 nodes, and otherwise 600 ms | An eighth of a round after the previous hop, and again half a round later |
+| Long: from 6 nodes, while a saturated writer has under 512 deliveries per round | 1.2 s; `disabled_mechanisms=long_rounds` prevents it | With several rows, once, 250 ms after the previous hop. All nodes follow the majority of the writers (`delivery_long_rounds`); repeated batches do not, nor those that just miss a flush |
+
+- A leader commits the deliveries of all writers in one Raft operation per partition.
+- A relay follows a moved leader. Otherwise only the writer repeats a delivery, in its next round. It avoids a relay that is slow, or overdue by 0.5 s. The timeout
+  grows to 8 s with the lateness of responses, so that a saturated cluster does not repeat its work.
+- A body's [summary](../docs/search.md#indexing) travels with its delivery. Without one, a stored body of up to 32 KiB does, if the leader has no copy and the index is under 15 s behind.

@@ -186,3 +186,11 @@ An emptied node of three idle ones, from its first repaired byte, in MB/s:
 
 The disk is throttled after a burst, so the earlier "quarter of the disk's rate" probably compared repair with that burst. On tmpfs the first
 3 to 4 s copy little, while the cold JVM applies the Raft logs. The rest runs at 700 to 1,300 MB/s, against 500 to 1,280 before.
+
+## The rules for a takeover that dies
+
+Takeovers register with the holders, which wait up to 20 s for a running one. After one has died, the next runs one record at a time, and a record on which that
+one dies too takes the fallback. A message that kills a JVM therefore kills four at most: one consumer, the writer
+and two takeovers. Only the last death identifies the message; an earlier fallback would leave ordinary mail unscored
+after an unrelated crash. A holder that is stopped with SIGTERM, or whose heartbeats another holder still gets, does not count as dead.
+Nor does a death count against a record that waits for an unavailable stage.

@@ -89,3 +89,20 @@ unless one of those two disks was rolled back, which no node can rule out after 
 
 With a dead source, the silent peer has the only copy, so no design can do without it. `SlotMoveTest` covers the copy from
 the source and both restarts.
+
+## Rare cases of a move, and the map group's intervals
+
+If another member stops, the target copies from the source instead. But the move waits for that member, which may hold the only proof or copy of a write, if:
+
+- the source is down, or has restarted since it gave up the slot;
+- the target has restarted, or has replaced an earlier target; or
+- the member stopped in the first seconds, before the target had caught up with it.
+
+A move also waits for a source on which a [read error](../docs/message-log.md#read-errors) may hide a body that its partners lack, even while that source is down
+([XL1](../docs/known-issues.md)), until the error ends or compaction deletes the segment.
+
+**The map group.** Its leader polls all nodes' health every 5 s, or every second during moves, and plans the moves.
+Requests never wait for it. Heartbeats carry the epoch, and a node that is behind fetches the committed map, 59 kB for [1,000 nodes](../docs/scale.md).
+It keeps two checksummed copies.
+
+`node check-stop` lists the partners that are down, catching up or missing files, and the moves in copysets of which the node holds data. With none, the node can stop.

@@ -73,3 +73,13 @@ never erased. Compaction now moves its bytes unverified. Storing zeros, as repai
 
 A review found that the parent's cleanup could remove an output before the index had applied the deletion that preceded it. The
 cleanup now keeps such outputs.
+
+## The steps of a split
+
+| Step | What happens | Waits for |
+|---|---|---|
+| Plan | The map gains a pending *child* for each partition, on the same nodes | Every node that is not declared lost to answer and be caught up; all slot moves; [format version](../docs/operations.md#upgrade) 1 |
+| Copy | The child's leader reads the entries of its keys from the parent, in 128 KiB chunks, and then a log of their changes. The deferred stages run on the copy at the priority of repair | Majorities of both partitions |
+| Handover | One operation of the parent adds its deduplication state, outbox and the child's releases and failed items to that log, and rejects the child's keys from then on | The child's deferred stages to be under 30 s behind, which they are not during an overload; outbox, releases and failed items below 8 MiB |
+| Activation | The map routes the keys to the child. Writers divide their queues, and waiting commands and queries continue | The map group. The keys are unavailable from the handover until then |
+| Cleanup | The parent deletes the entries, the log and the deferred results of the moved keys | Each member of the child |

@@ -80,3 +80,68 @@ Reusing segment files would avoid block allocation and the inode's sync, about 1
 Once operations were merged, 2 of 4,000 whole-cluster seeds never finished a replay. With the smallest memory budget, one operation was larger than a segment, so every write ended in a checkpoint.
 The checkpoint counted against the WAL's buffer, and a node with a full buffer dropped all messages, acknowledgments too. Each commit then waited for a retransmission.
 Ending the drops in the middle of the stuck runs confirmed this. The first test, with equal disks, passed without the fix; with unequal ones its p90 fell from 533 to 16 ms.
+
+## Rules and constants of the implementation
+
+**A command's deadline.** The sender derives it from the time in the leader's last answer, and allows for a leader's clock that is 10% slower; wall clocks play no part. The leader refuses a command after its deadline, and refuses queries while an expired command is uncommitted.
+
+**A query's witness.** After 25 ms the sender asks the other witness too. If a request may run as a command and most do, a loaded sender asks only after the result. If none confirms, or the voters are changing, the leader confirms its role with a follower first.
+
+- When a request is 400 ms late, the sender asks the other members who leads, and repeats the request if the answer has changed. Lookups and retries back off, and avoid members that answer slowly.
+- The sender also probes the receiver of a late or failed request. If that stays silent for 2 s, another member relays the requests and holds the watches, until a probe succeeds. One failed link therefore makes no partition unavailable.
+
+**Applying entries on several cores.**
+
+1. A group's `ApplyQueue` holds its committed entries and confirmed queries, in order.
+2. One thread at a time computes their writes and results, without changing the state.
+3. The event loop stores the writes, wakes watchers and answers.
+
+The event loop discards that work and runs the queue itself for a new term, a change of members, a member that stops, or a queue beyond the group's memory budget.
+
+**The apply backlog.** The backlog outlasts a restart. It ends at 256 segments, at a third of `erasure_period`, or when less than
+4 GiB are free; the node then applies two entries for each new one, as it does once it has its CPU again. A damaged entry of a backlog restarts the node.
+
+**Storage.**
+
+| Directory | Contents | Bound |
+|---|---|---|
+| `raft/` | Checksummed WAL segments, each for a minute at most unless nearly empty. One fsync covers the records of all groups | 17 segments of at most 16 MiB, or those of a [backlog](../docs/partitions.md#applying-entries) |
+| `raft/high-water-marks` | Each group's most recent log position that is known to be committed, and the most recent one that the node has acknowledged to a leader. Replaced once a second while they change | About 30 bytes per group |
+| `raft/*.changes` | Changes beyond 896 KiB that the receiver of a state copy has not fetched yet | For each copy: its size so far or 256 MiB, whichever is larger; a third of the free space; an age of a third of `erasure_period` |
+| `state/` | RocksDB, without its own WAL. Each operation is one batch, which includes the applied index | The data |
+
+A node syncs at once. The entries that arrive during an fsync share the next one.
+A start replays the WAL into the state. Cached entries, uncommitted operations, the WAL's buffer and the index of the WAL share a tenth of the node's memory budget.
+The heap holds unwritten changes, recently read entries and small scanned ranges, in 2% of that budget. A scan within one key's state
+skips the files that lack the first 16 bytes of the key. Other reads block a thread, so `state/` belongs on an SSD.
+A follower that does not answer gets only empty requests, so it costs the leader no further memory.
+
+A new group elects its first leader once all three members have stored its members, so a node that lacks them has lost data.
+
+**After a long absence.** The replica copies the leader's state in 128 KiB chunks, pausing after each for as long as it took. Each chunk also carries the changes to the part already copied, so the copy ends current and needs no old WAL. The old state stays until then. A write stall pauses the copy, and a failed copy is deleted
+
+**A damaged WAL record.** Scrubbing verifies the current segment at 1 MiB/s, and replaces a damaged one with a checkpoint and a flush of the state. A record that a start finds damaged is skipped, and its group catches up as after a rollback
+
+**A RocksDB write stall.** No write waits for RocksDB, so the node keeps answering; its cache holds the writes that were under way. After a full disk or a failed fsync, the WAL rewrites the same records every 500 ms.
+
+**A replaced member.** The move ends when the new node has flushed the change that removes the old one.
+
+**Possible losses.** When acknowledged operations may be gone with lost members, every replica calls `GroupStateMachine.applyPossibleLoss` at the same point of the log, and deliveries are replayed from the message log.
+The same happens when a member's mark is beyond every log, and two voters have not caught up since their start.
+If that entry is known to be committed, both have lost it, and UIDVALIDITY changes. If it was only acknowledged, it may have been on one member, so UIDVALIDITY changes only if the replay finds a lost delivery.
+
+**Outboxes.**
+
+| Step | Rule |
+|---|---|
+| Queue | One per vertex and direction, with a channel of consecutive sequences per target partition |
+| Send | The leader runs an emitted item through its edges and stateless stages, and sends each channel in order, through the relays of ordinary deliveries |
+| Apply | The target stores the last sequence of each channel, and ignores repeated items |
+| Delete | The leader replicates its progress four times a second |
+
+The WAL records the checksum too, half a second after a group's last entry at the latest. A start compares it before it writes the result of a replay.
+
+**Elections.** A leader steps down after 1.2 s without a majority (5 s if its followers are slow, 15 s if they are stalled); while it has uncommitted entries, only answers to them count.
+A candidate keeps its term and repeats its request until a voter refuses, so a vote counts however late it is. After a split vote, the wait doubles with each term that commits nothing.
+
+A starved leader waits for no answer when it hands over its groups, so its pending requests are repeated.

@@ -115,3 +115,57 @@ The next run was stopped after three more failures:
 - A slow disk of 4 s stretched one start to 263 s, because a task is atomic. The slowdown now also ends within a task.
 
 With these changes, 100,000 seeds passed on `0cbe640`.
+
+## How often seeds find each planted bug
+
+| Planted bug | Faults | Failures in seeds 0-99 |
+|---|---|---|
+| `acknowledge-after-one-copy` | Kill | 100 |
+| `skip-log-fsync` | Kill | 100 |
+| `skip-deduplication` | Frame duplication | 100 |
+| `confirm-any-term` | Pause in isolation | 18 in seeds 0-19 |
+| `vote-without-probe` | Wipe, stalled disk, kill | 57 |
+| `skip-raft-fsync` | Power loss of all nodes | 62 |
+| `deliver-past-gap` | Power loss, frame loss | 31 |
+| `repair-only-the-index` | File damage, disk replacement | 16 |
+| `promote-without-marker` | Alternating outages | 20 in seeds 0-29 |
+| `trust-unapplied-demotion` | Alternating outages | 9 in seeds 0-29 |
+| `trust-witness-for-records` | Restart during an outage | 4 in seeds 0-11 |
+| `end-exclusion-before-witness` | Restart during an outage | 2 in seeds 0-19 |
+| `seal-without-fencing` | A replaced writer | 12 |
+| `cover-requested-copy`, `omit-results-of-child` | Kill, wipe, drain; kill, join | 16 and 15 in seeds 0-15 |
+| `delete-referenced-packs` | Kill | 13 of the 18 with an archive |
+| `evict-before-commit` | Kill | 7 of those |
+| `ignore-evicted-chunk-lists` | Wipe, kill | 3 of those |
+| `release-only-on-nodes` | Kill | 9 of those |
+
+Each script names the faults that expose its bug, and a failing seed. `PlantedBugTest` runs that seed in every build. If a
+change of timing has invalidated it, the test tries the next 99, which takes longer until `--pin-planted-bugs` stores new seeds.
+
+## The model and its distributions
+
+A seed selects 3 to 7 nodes with one or two cores each, a subset of the faults, their frequency, and a fault phase of 10 to 45 virtual seconds. A
+quarter of the seeds use a memory budget of 128 KiB, a quarter a replacement delay of 2 s, and about a tenth enough large,
+released bodies to cause compaction.
+
+| Part | Behaviour |
+|---|---|
+| Event loop and executors | A task runs atomically and costs 2 microseconds, plus what it consumes through `SimulatedProcess.consumeCpu` |
+| Network | 100 microseconds one way, 10 Gbit/s per sender. A killed process resets its connections; a power loss is silent |
+| Files | A sync takes 0.3 ms. A power loss keeps any subset of the unsynced 512-byte sectors and a prefix of the directory changes. A failed sync leaves sectors readable but not durable, as on Linux |
+| Key-value store | It has the production write-back cache, and refuses writes while a flush finds the disk full, and after any other failed flush. The end of a process loses any suffix of the unflushed batches. It has no files, so damage empties it or rolls it back |
+
+| Kind | Faults |
+|---|---|
+| Demotion | Two members of a copyset are isolated in turn around a [demotion](../docs/partitions.md#demotion), and the third loses its disk. Half of the seeds demote after 1.5 s |
+| Application | In a quarter of the seeds, version 1 throws for every eighth request, and the nodes restart with version 2 |
+| Splits | In a fifth of the seeds, the faults begin as the partitions [split](../docs/growth.md) |
+| Erasure | Three in eleven seeds have an erasure period of 30 s, and then search the log files for unreferenced bodies |
+| Archive | Two of those three archive after 2 s, to a store that is slow, fails, loses replies, applies writes late and lists late. It must always have what nodes evict. Afterwards it alone must yield every referenced body and no other, and pass `archive verify` |
+
+Every process starts through the production `NodeBootstrap`. The simulated network refuses the same senders as the real
+transport, whose handshake `NettyTransportTest` covers.
+
+The event loop and the workers compete for cores only after `SimulatedMachine.setSharesCores`,
+with which `ClosedLoopTest` runs admission, sender priority, linger and deferral together.
+Stages verify only the size of a body that is not in memory; clients verify its bytes.

@@ -21,3 +21,13 @@ Repeated at `30d4e5f` on two cores of a shared host: medians of seven alternatin
 | Waits 200 ms | 492 | | 150: 500 | 98% |
 
 An earlier attempt at a load average of 37 gave 105%, 86% and 97%, with runs spread over 20% either way.
+
+## Failures of an item
+
+A failure does not count if the stage was unavailable during the attempt, and overlapping attempts of a blocking stage count
+once. An outage interrupts a node's oldest item, and each one that throws `ServiceCrashException`. A node repeats such items one at a time,
+and one more concurrently for each that succeeds, until the next interruption. After its second interruption, an item runs without the others.
+At its third interruption, an item is taken for the cause, and takes the fallback.
+
+A body that is lost or reclaimed counts as a failure; one whose holders
+do not answer does not. A request that a takeover has finished gets no further attempt.

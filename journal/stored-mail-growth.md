@@ -122,7 +122,7 @@ Each segment still costs a search and a deletion one lookup. Only an index that 
 
 ## Three machines
 
-`docs/sizing.md` has the table, from 451cf3b. Its searches cross a tunnelled network, so they do not compare with the 3-6 ms that one
+[The table](#the-table-of-three-machines) is from 451cf3b. Its searches cross a tunnelled network, so they do not compare with the 3-6 ms that one
 machine gave at 1 million. The first 40 million deliveries went to 12,000 mailboxes, and each further 5 million to 6,000 new ones.
 Each search run compared the hit counts of 30 words with the fetched bodies.
 
@@ -142,3 +142,17 @@ stall aborted all seven: 77 failures in 6 minutes. Letting `StateReceiver` wait 
 The same replicas then failed through `Replica.stopAfterStorageFailure`, which cancels the receiver too. The write that fails there
 was not identified. Those replicas repeatedly lost their leader, so the flush after a new probe is a suspect. A fix must keep a copy across
 a stall and a probe. Copying one group at a time, or ingesting sorted files, is untried.
+
+## The table of three machines
+
+Measured on three four-core virtual machines, with tiny messages to 100 recipients each ([method](stored-mail-growth.md#three-machines)):
+
+| Stored deliveries | 1 million | 10 million | 100 million |
+|---|---|---|---|
+| `state/` of a node | 50 MiB | 343 MiB | 5,898 MiB |
+| From a start after a kill until `/ready` | 4.0-5.7 s | 4.5-7.6 s | 2.7-4.8 s |
+| From that start until a partner can stop | 4.1-5.9 s | 4.6-21 s | Not within 120 s |
+| `check-stop --keep-disk`, without the command's start | 13-69 ms | 10-14 ms | 8-14 ms, to refuse |
+| Search for one word in a mailbox of about 100 messages | 12-18 ms | 17-20 ms | 15-20 ms |
+
+At 100 million, the restarted node had fallen behind during the load, and had to [copy its state](../docs/partitions.md#recovery).

@@ -19,3 +19,13 @@ The alternatives were compared on paper, not built.
   heartbeat would still wait behind the socket buffers.
 - `TCP_USER_TIMEOUT` is 5 s. Otherwise retransmission backoff keeps a connection silent for up to as long as the
   partition lasted, after it has healed.
+
+## Limits of a connection
+
+| Property | Value |
+|---|---|
+| Connections per peer | One, plus one for frames of 256 KiB or more; twice that if both sides connect at the same moment |
+| Unsent bytes | 10% of the memory budget per node, an eighth of that per connection, plus one frame. Further frames are dropped, except for 16 KiB per connection |
+| A dropped response to a query or read | Is reported to the caller, which repeats such requests one at a time, within their timeouts |
+| Connect timeout; delay before the next attempt | 5 s; 100 ms |
+| Unacknowledged data closes a connection after | 5 s |
