@@ -75,10 +75,10 @@ public final class GraphExecutor {
                 requirements,
                 new PartnerClocks(environment, rpc, membership),
                 stageName -> new PartitionClient(keyedClient, stageName));
-        context = new ExecutionContext(environment, log, pipeline, outputs, router);
+        outboxSender = new OutboxSender(environment, groups, forwarder, outputs, graph);
+        context = new ExecutionContext(environment, log, pipeline, outputs, router, outboxSender);
         source = new DurableSource(context, graph, requirements, new OutcomeReader(environment, membership, groups));
         membership.getPeerHealth().setOverloadSignal(source::isOverloaded);
-        outboxSender = new OutboxSender(environment, groups, forwarder, outputs, graph);
         stateMachine.setOutboxListener(outboxSender::onItemAdded);
         takeovers = new TakeoverCoordinator(context, rpc, membership, groups, recovery);
         membership.registerHeartbeatExtension(Membership.HeartbeatTopic.EXECUTION, new Membership.HeartbeatExtension() {
@@ -125,7 +125,12 @@ public final class GraphExecutor {
     }
 
     public Stream<UndeliveredRequest> streamUndeliveredRequests() {
-        return Stream.concat(takeovers.streamUndeliveredRequests(), source.streamUndeliveredRequests());
+        // Feedback that is not late would displace older requests from a listing.
+        return Stream.of(
+                        outboxSender.streamUndeliveredRequests().filter(request -> request.ageSeconds() >= 1),
+                        takeovers.streamUndeliveredRequests(),
+                        source.streamUndeliveredRequests())
+                .flatMap(requests -> requests);
     }
 
     public <I> Source<I> createSource(Graph.SourceVertex<I> vertex) {

@@ -61,6 +61,7 @@ final class ChannelSender {
     private record ReadyRecord(int sourcePartitionId, ForwardedRecord record) {}
 
     final int targetPartitionId;
+    final FeedbackBacklog feedbackBacklog = new FeedbackBacklog();
     long appliedSequence;
     long reportedSequence;
 

@@ -10,6 +10,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * node needs to ask the members of a slow partition.
  */
 final class CreditGossip {
-    /** Bounds a heartbeat at about 1.5 KB more. The lowest rates come first. */
+    /** Bounds a heartbeat at about 1.5 KB more, and 4 KB for refused keys. The lowest rates come first. */
     private static final int MAX_LIMIT_COUNT_PER_HEARTBEAT = 64;
 
     private static final long REPEAT_INTERVAL_NANOS = 600_000_000;
@@ -82,10 +84,11 @@ final class CreditGossip {
 
     /**
      * Sets the rate that this node grants as the partition's leader or follower. An unlimited rate is spread only while
-     * it has another to override.
+     * it has another to override, or keys are refused.
      */
-    void publishRate(int partitionId, boolean isLeader, double rate) {
+    void publishRate(int partitionId, boolean isLeader, double rate, List<Integer> refusedKeyHashes) {
         if (rate == CreditController.UNLIMITED
+                && refusedKeyHashes.isEmpty()
                 && !isLimited(findEntry(partitionId, false))
                 && !(isLeader && isLimited(findEntry(partitionId, true)))) {
             return;
@@ -93,6 +96,7 @@ final class CreditGossip {
         Entry previous = findEntry(partitionId, isLeader);
         if (previous != null
                 && clock.getNanoTime() - previous.receivedNanos < REPEAT_INTERVAL_NANOS
+                && (refusedKeyHashes.isEmpty() || previous.limit.getRefusedKeyHashesCount() > 0)
                 && rate <= previous.limit.getRate() * (1 + SIGNIFICANT_CHANGE)
                 && rate >= previous.limit.getRate() * (1 - SIGNIFICANT_CHANGE)) {
             return;
@@ -104,6 +108,7 @@ final class CreditGossip {
                 .setLeaderId(groups.getLeaderHint(partitionId))
                 .setLeaderTerm(groups.getLeaderTerm(partitionId))
                 .setRate((float) rate)
+                .addAllRefusedKeyHashes(refusedKeyHashes)
                 .setRemainingMillis(rate == CreditController.UNLIMITED ? UNLIMITED_LIFETIME_MILLIS : LIFETIME_MILLIS)
                 .build());
     }
@@ -120,6 +125,21 @@ final class CreditGossip {
             }
         }
         return rates;
+    }
+
+    /** Returns the result of {@link #combineKeyHash} for each refused key. */
+    LongSet listRefusedKeys() {
+        LongSet keys = new LongOpenHashSet(0);
+        for (Entry entry : entriesByKey.values()) {
+            for (int index = 0; index < entry.limit.getRefusedKeyHashesCount(); index++) {
+                keys.add(combineKeyHash(entry.limit.getPartitionId(), entry.limit.getRefusedKeyHashes(index)));
+            }
+        }
+        return keys;
+    }
+
+    static long combineKeyHash(int partitionId, int keyHash) {
+        return (long) partitionId << Integer.SIZE | Integer.toUnsignedLong(keyHash);
     }
 
     /** Returns the limits for the next heartbeat to {@code partnerId}. */

@@ -16,12 +16,14 @@ import it.unimi.dsi.fastutil.ints.Int2DoubleMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /**
  * Bounds the undelivered work of each partition by what it is measured to apply. Owned by the event loop, except where
@@ -54,6 +56,12 @@ public final class DeliveryCredits {
     /** The limited partitions. The map is replaced, never changed. */
     private volatile Int2ObjectMap<CreditBalance> balancesByPartitionId = Int2ObjectMaps.emptyMap();
 
+    /** See {@link CreditGossip#listRefusedKeys}. The set is replaced, never changed. */
+    private volatile LongSet refusedKeys = LongSet.of();
+
+    /** Returns {@link FeedbackBacklog#refusedKeys} for a partition that this node leads. */
+    IntFunction<List<String>> refusedKeyLister = _ -> List.of();
+
     private long writerCount;
     private long lastTickNanos;
     private long resumptionEndNanos;
@@ -80,6 +88,13 @@ public final class DeliveryCredits {
     boolean hasCredit(int partitionId, double preference) {
         CreditBalance balance = balancesByPartitionId.get(partitionId);
         return balance == null || balance.hasCredit(preference);
+    }
+
+    /** Whether the leader of {@code key} has found its feedback behind. Thread-safe. */
+    public boolean isKeyRefused(String key) {
+        LongSet keys = refusedKeys;
+        return !keys.isEmpty()
+                && keys.contains(CreditGossip.combineKeyHash(membership.getMap().findPartitionId(key), key.hashCode()));
     }
 
     /** Returns the partitions whose rate is limited. Thread-safe. */
@@ -131,6 +146,7 @@ public final class DeliveryCredits {
             }
         }
         updateBalances(nowNanos, gossip.listRates());
+        refusedKeys = gossip.listRefusedKeys();
     }
 
     private void updateBalances(long nowNanos, Int2DoubleMap rates) {
@@ -155,9 +171,15 @@ public final class DeliveryCredits {
             }
             long networkNanos =
                     OPERATION_ROUND_TRIP_COUNT * environment.getLoadMonitor().getRoundTripNanos();
-            gossip.publishRate(partitionId, true, controller.updateRate(clock.getNanoTime(), isDegraded, networkNanos));
+            gossip.publishRate(
+                    partitionId,
+                    true,
+                    controller.updateRate(clock.getNanoTime(), isDegraded, networkNanos),
+                    refusedKeyLister.apply(partitionId).stream()
+                            .map(String::hashCode)
+                            .toList());
         } else if (isDegraded && startedPartitionIds.get(partitionId) && !hasStalled()) {
-            gossip.publishRate(partitionId, false, 0);
+            gossip.publishRate(partitionId, false, 0, List.of());
         }
         if (!startedPartitionIds.get(partitionId) && groups.getLeaderTerm(partitionId) > 0) {
             startedPartitionIds.set(partitionId);

@@ -225,6 +225,11 @@ public final class DeliveryRouter {
         return !unresponsivePartitionIds.contains(partitionId) && credits.hasCredit(partitionId, preference);
     }
 
+    /** See {@link DeliveryCredits#isKeyRefused}. Thread-safe. */
+    public boolean isKeyRefused(String key) {
+        return credits.isKeyRefused(key);
+    }
+
     /** Whether this node's deliveries to the partition are stalled, or its members limit its rate. */
     public boolean isPartitionBehind(int partitionId) {
         return stalledPartitionIds.contains(partitionId)

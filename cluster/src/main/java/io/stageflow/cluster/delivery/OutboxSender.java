@@ -16,13 +16,16 @@ import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +77,14 @@ public final class OutboxSender {
         this.graph = graph;
         this.forwarder = forwarder;
         this.router = router;
+        forwarder.getCredits().refusedKeyLister = partitionId -> {
+            Outbox outbox = outboxes.get(partitionId);
+            return outbox == null
+                    ? List.of()
+                    : outbox.streamFeedback()
+                            .flatMap(backlog -> backlog.refusedKeys.stream())
+                            .toList();
+        };
         for (Graph.KeyedVertex<?> vertex : graph.keyedVertices()) {
             environment
                     .getMetrics()
@@ -109,6 +120,36 @@ public final class OutboxSender {
         if (outbox != null) {
             outbox.getQueue(position).requestLoad(targetPartitionId);
         }
+    }
+
+    /** Returns the items that wait for a feedback stage, or for the application of its result. */
+    public long countFeedbackItems() {
+        return outboxes.values().stream()
+                .flatMap(Outbox::streamFeedback)
+                .mapToLong(FeedbackBacklog::getItemCount)
+                .sum();
+    }
+
+    public double getOldestFeedbackSeconds() {
+        return outboxes.values().stream()
+                .flatMap(Outbox::streamFeedback)
+                .mapToDouble(backlog ->
+                        backlog.getOldestAgeSeconds(environment.getEventLoop().getNanoTime()))
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns the oldest feedback of each partition, starting with the partition that is furthest behind. */
+    public Stream<UndeliveredRequest> streamUndeliveredRequests() {
+        long nowNanos = environment.getEventLoop().getNanoTime();
+        return outboxes.values().stream()
+                .flatMap(outbox -> outbox.streamFeedback().map(backlog -> Map.entry(outbox, backlog)))
+                .sorted(Comparator.comparingDouble(entry -> -entry.getValue().getOldestAgeSeconds(nowNanos)))
+                .flatMap(entry -> entry.getValue()
+                        .streamRequests(
+                                Objects.requireNonNull(entry.getKey().getState()),
+                                entry.getKey().partitionId,
+                                nowNanos));
     }
 
     /** Lets the channel's next batch share the requests of this node's deliveries. */
@@ -150,6 +191,15 @@ public final class OutboxSender {
 
         private ItemQueue getQueue(ItemPosition position) {
             return queues.computeIfAbsent(position, _ -> new ItemQueue(this, position));
+        }
+
+        private Stream<FeedbackBacklog> streamFeedback() {
+            return queues.isEmpty() || getState() == null
+                    ? Stream.empty()
+                    : queues.values().stream()
+                            .filter(queue -> queue.isFeedback)
+                            .flatMap(queue -> queue.channels.values().stream())
+                            .map(channel -> channel.feedbackBacklog);
         }
 
         private long countItems(String vertexName) {
@@ -239,6 +289,8 @@ public final class OutboxSender {
             recentItemCount *= 1 - (double) TICK_INTERVAL.toMillis() / MAX_QUEUE_DELAY.toMillis();
             int earlierChannelCount = progress.getChannelsCount();
             long stalledCount = 0;
+            long ordinaryLimit = Math.max(
+                    isFeedback ? MIN_FEEDBACK_QUEUE_LIMIT : OutboxTable.MIN_QUEUE_LIMIT, (long) recentItemCount);
             for (ChannelSender channel : channels.values()) {
                 if (channel.appliedSequence > channel.reportedSequence) {
                     progress.addChannelsBuilder()
@@ -246,16 +298,23 @@ public final class OutboxSender {
                             .setTargetPartitionId(channel.targetPartitionId)
                             .setCompletedSequence(channel.appliedSequence);
                 }
+                if (isFeedback) {
+                    channel.feedbackBacklog.updateItems(
+                            state,
+                            OutboxTable.readChannel(state, position, channel.targetPartitionId),
+                            channel.appliedSequence,
+                            ordinaryLimit,
+                            environment.getEventLoop().getNanoTime());
+                }
                 if (channel.isTargetUnavailable()) {
                     OutboxChannel stored = OutboxTable.readChannel(state, position, channel.targetPartitionId);
                     stalledCount += stored.getLastSequence() - stored.getCompletedSequence();
+                } else {
+                    // Admission bounds these items, so they must not take the room of other keys.
+                    stalledCount += channel.feedbackBacklog.refusedItemCount;
                 }
             }
-            long limit = Math.min(
-                    MAX_QUEUE_LIMIT,
-                    Math.max(isFeedback ? MIN_FEEDBACK_QUEUE_LIMIT : OutboxTable.MIN_QUEUE_LIMIT, (long)
-                                    recentItemCount)
-                            + stalledCount);
+            long limit = Math.min(MAX_QUEUE_LIMIT, ordinaryLimit + stalledCount);
             if (progress.getChannelsCount() > earlierChannelCount
                     || limit > OutboxTable.readQueue(state, position).getMaxItemCount()) {
                 progress.addQueuesBuilder().setPosition(position).setMaxItemCount(limit);

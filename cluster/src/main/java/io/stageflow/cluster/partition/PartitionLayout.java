@@ -153,7 +153,7 @@ public final class PartitionLayout {
                 .build();
     }
 
-    static MessageId decodeMessageId(ItemLineage lineage) {
+    public static MessageId decodeMessageId(ItemLineage lineage) {
         return new MessageId(new StreamId(lineage.getNodeId(), lineage.getEpoch()), lineage.getSequence());
     }
 

@@ -1,6 +1,7 @@
 package io.stageflow.cluster.queue;
 
 import io.stageflow.cluster.delivery.DeliveryRouter;
+import io.stageflow.cluster.delivery.OutboxSender;
 import io.stageflow.cluster.delivery.Resequencer;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.MessageLog;
@@ -11,7 +12,8 @@ public record ExecutionContext(
         MessageLog log,
         StatelessPipeline pipeline,
         OutputRouter outputs,
-        DeliveryRouter router) {
+        DeliveryRouter router,
+        OutboxSender outboxes) {
     public Resequencer createResequencer() {
         return new Resequencer(log, router);
     }

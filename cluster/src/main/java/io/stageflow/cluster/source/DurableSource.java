@@ -236,7 +236,9 @@ public final class DurableSource {
         if (!context.router().hasCredit(key, preference)) {
             return countRefusal(OverloadReason.PARTITION_BEHIND);
         }
-        return window.admitKey(key) ? null : countRefusal(OverloadReason.KEY_FLOODED);
+        return !context.router().isKeyRefused(key) && window.admitKey(key)
+                ? null
+                : countRefusal(OverloadReason.KEY_FLOODED);
     }
 
     <I> SourceSession<I> openSession(Graph.SourceVertex<I> vertex) {

@@ -83,15 +83,19 @@ final class RequestWriter {
                 "source_delivered_requests", "Acknowledged requests that all their keys have applied", () ->
                         (double) (acknowledgedCount - undeliveredRequests.size()));
         metrics.registerGauge(
-                "source_undelivered_requests", "Acknowledged requests that are not applied", undeliveredRequests::size);
+                "source_undelivered_requests",
+                "Acknowledged requests that are not applied, and the feedback of the partitions that this node leads",
+                () -> (double) (undeliveredRequests.size() + context.outboxes().countFeedbackItems()));
         metrics.registerGauge(
                 "source_oldest_undelivered_seconds",
                 "Age of the oldest such request",
-                () -> undeliveredRequests.stream()
-                        .filter(request -> !log.isFinished(request.messageId))
-                        .mapToDouble(OwnRequest::getAgeSeconds)
-                        .findFirst()
-                        .orElse(0));
+                () -> Math.max(
+                        context.outboxes().getOldestFeedbackSeconds(),
+                        undeliveredRequests.stream()
+                                .filter(request -> !log.isFinished(request.messageId))
+                                .mapToDouble(OwnRequest::getAgeSeconds)
+                                .findFirst()
+                                .orElse(0)));
     }
 
     /** Thread-safe. */

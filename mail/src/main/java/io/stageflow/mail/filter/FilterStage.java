@@ -44,6 +44,7 @@ public final class FilterStage implements FeedbackStage<Delivery> {
     private final String hostname;
     private final char hierarchyDelimiter;
     private final boolean canSend;
+    private final StepBudgets budgets = new StepBudgets();
     private final Cache<ByteString, Script> scripts = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(MAX_CACHED_SCRIPT_BYTES)
@@ -128,8 +129,15 @@ public final class FilterStage implements FeedbackStage<Delivery> {
         Instant time = Instant.ofEpochMilli(delivery.getReceivedEpochMillis());
         Actions actions = scripts.get(
                         input.getScript(), content -> Script.compileScript(content.asReadOnlyByteBuffer(), canSend))
-                .computeActions(new Script.Input(
-                        message, input.getReversePath(), input.getRecipient(), time, name -> hasFolder(input, name)));
+                .computeActions(
+                        new Script.Input(
+                                message,
+                                input.getReversePath(),
+                                input.getRecipient(),
+                                time,
+                                name -> hasFolder(input, name)),
+                        budgets.getStepLimit(input.getMailbox(), time.toEpochMilli()),
+                        stepCount -> budgets.chargeSteps(input.getMailbox(), time.toEpochMilli(), stepCount));
         FilterResult.Builder result = FilterResult.newBuilder();
         actions.stores().forEach(store -> result.addStores(encodeStore(store)));
         if (!actions.redirectAddresses().isEmpty()) {

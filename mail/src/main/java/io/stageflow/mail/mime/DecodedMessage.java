@@ -15,6 +15,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,9 @@ public final class DecodedMessage {
     /** Bounds the number of fields and parts. */
     private static final int OVERHEAD_LENGTH = 64;
 
-    /** A leaf part. */
+    private static final Pattern MULTIPART_TYPE = Pattern.compile("(?i)multipart/[^\\s;(]+");
+
+    /** The content of an attached message is its header, and that of a multipart is empty (RFC 5173 5.2). */
     public record Part(String mediaType, String content) {}
 
     private final byte[] headerPrefix;
@@ -85,7 +89,9 @@ public final class DecodedMessage {
     /** Returns all parts without their transfer encoding. One that is not text has one character per byte. */
     public List<Part> readContents() {
         if (contents == null) {
-            contents = extractMessage(new PartCollector(/* usesOnlyText= */ false)).parts;
+            PartCollector collector = extractMessage(new PartCollector(/* usesOnlyText= */ false));
+            collector.endAttachedHeader();
+            contents = collector.parts;
         }
         return contents;
     }
@@ -164,6 +170,7 @@ public final class DecodedMessage {
         private final StringBuilder text = new StringBuilder();
         private final ByteArrayOutputStream content = new ByteArrayOutputStream();
         private MimePart part = MimePart.PLAIN_TEXT;
+        private @Nullable StringBuilder attachedHeader;
         private long length;
 
         PartCollector(boolean usesOnlyText) {
@@ -171,7 +178,47 @@ public final class DecodedMessage {
         }
 
         @Override
+        public void onHeader(HeaderField field) {
+            if (usesOnlyText || isFinished()) {
+                return;
+            }
+            if (attachedHeader != null) {
+                attachedHeader
+                        .append(field.getName())
+                        .append(": ")
+                        .append(field.decodeValue())
+                        .append("\r\n");
+                length += field.getRawLength();
+            }
+            if (field.getName().equals("content-type")) {
+                Matcher multipart = MULTIPART_TYPE.matcher(field.getRawValue());
+                if (multipart.lookingAt()) {
+                    addPart(multipart.group(), "");
+                }
+            }
+        }
+
+        @Override
+        public void onAttachedMessage(String fileName) {
+            endAttachedHeader();
+            attachedHeader = usesOnlyText || isFinished() ? null : new StringBuilder();
+        }
+
+        void endAttachedHeader() {
+            if (attachedHeader != null) {
+                addPart("message/rfc822", attachedHeader.toString());
+                attachedHeader = null;
+            }
+        }
+
+        private void addPart(String mediaType, String partContent) {
+            length += OVERHEAD_LENGTH;
+            parts.add(new Part(mediaType, partContent));
+        }
+
+        @Override
         public void startPart(MimePart part) {
+            endAttachedHeader();
             this.part = part;
             text.setLength(0);
             content.reset();
@@ -198,8 +245,7 @@ public final class DecodedMessage {
             if ((usesOnlyText && !part.isText()) || (isFinished() && text.isEmpty() && content.size() == 0)) {
                 return;
             }
-            length += OVERHEAD_LENGTH;
-            parts.add(new Part(part.mediaType(), usesOnlyText ? text.toString() : decodeContent()));
+            addPart(part.mediaType(), usesOnlyText ? text.toString() : decodeContent());
         }
 
         private String decodeContent() {

@@ -184,7 +184,7 @@ record CommandCompiler(Extensions extensions) {
                 execution.expandTexts(addresses),
                 isMime,
                 handle.expandText(execution),
-                reason.expandText(execution)));
+                isMime ? reason.expandEntity(execution) : reason.expandText(execution)));
     }
 
     private static Duration readPeriod(ArgumentReader reader, String tag) {

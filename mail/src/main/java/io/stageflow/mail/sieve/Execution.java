@@ -14,9 +14,6 @@ final class Execution {
     /** The internal variable of RFC 5232. */
     static final String FLAGS_VARIABLE = "";
 
-    /** A step is the comparison of two characters, or as much other work. It takes 1 to 10 ns. */
-    static final long MAX_STEP_COUNT = 50_000_000;
-
     static final int MAX_STORE_COUNT = 32;
 
     /** RFC 5229 requires 4,000 characters, and that longer values are truncated. */
@@ -25,24 +22,26 @@ final class Execution {
     private static final int STEPS_PER_FLAG_CHARACTER = 16;
 
     final Script.Input input;
+    long stepCount;
     boolean isStopped;
     boolean keepsImplicitly = true;
 
+    final long stepLimit;
     private final Map<String, String> variables = new HashMap<>();
     private final Map<@Nullable String, Actions.Store> storesByFolderName = new LinkedHashMap<>();
     private final List<String> redirectAddresses = new ArrayList<>();
     private List<String> matchVariables = List.of();
     private Actions.@Nullable Vacation vacation;
-    private long stepCount;
 
-    Execution(Script.Input input) {
+    Execution(Script.Input input, long stepLimit) {
+        this.stepLimit = stepLimit;
         this.input = input;
     }
 
     void countSteps(long count) {
         stepCount += count;
-        if (stepCount > MAX_STEP_COUNT) {
-            throw new SieveException("the script exceeds its limit of " + MAX_STEP_COUNT + " steps");
+        if (stepCount > stepLimit) {
+            throw new SieveException("the script exceeds its limit of " + stepLimit + " steps");
         }
     }
 

@@ -63,7 +63,7 @@ public final class Extensions {
         try {
             RegexKey regex = RegexKey.createKey(key, collation);
             regexStepCount += regex.getCompilationStepCount();
-            if (regexStepCount > Execution.MAX_STEP_COUNT) {
+            if (regexStepCount > Script.MAX_STEP_COUNT) {
                 throw new SieveException("the regular expressions of the script are too large");
             }
             regex.compilePattern();

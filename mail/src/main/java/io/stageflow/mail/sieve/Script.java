@@ -7,12 +7,16 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** A compiled script. Immutable and thread-safe. */
 public final class Script {
     public static final int MAX_SIZE_BYTES = 128 * 1024;
     public static final int MAX_REDIRECT_COUNT = 4;
+
+    /** A step is the comparison of two characters, or as much other work. It takes 1 to 10 ns. */
+    public static final long MAX_STEP_COUNT = 50_000_000;
 
     /** {@code reversePath} is empty for a bounce. {@code time} is the value of {@code currentdate}. */
     public record Input(
@@ -38,10 +42,14 @@ public final class Script {
         return new Script(new CommandCompiler(new Extensions(canSend)).compileScript(ScriptParser.parseScript(text)));
     }
 
-    /** Throws {@link SieveException}, or what a read of the message throws. */
-    public Actions computeActions(Input input) {
-        Execution execution = new Execution(input);
-        commands.accept(execution);
-        return execution.finishActions();
+    /** Throws {@link SieveException}, or what a read of the message throws. Reports the steps in any case. */
+    public Actions computeActions(Input input, long stepLimit, LongConsumer stepCountConsumer) {
+        Execution execution = new Execution(input, stepLimit);
+        try {
+            commands.accept(execution);
+            return execution.finishActions();
+        } finally {
+            stepCountConsumer.accept(Math.min(stepLimit, execution.stepCount));
+        }
     }
 }

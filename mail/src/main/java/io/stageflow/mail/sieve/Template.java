@@ -19,6 +19,16 @@ record Template(String source, boolean hasVariables) {
     }
 
     String expandText(Execution execution) {
+        return expandText(execution, 0);
+    }
+
+    /** Expands a MIME entity. A value in its header stays in one line, because it may be the sender's text. */
+    String expandEntity(Execution execution) {
+        int separatorIndex = ("\r\n" + source).indexOf("\r\n\r\n");
+        return expandText(execution, separatorIndex < 0 ? source.length() : separatorIndex);
+    }
+
+    private String expandText(Execution execution, int headerLength) {
         if (!hasVariables) {
             return source;
         }
@@ -28,7 +38,8 @@ record Template(String source, boolean hasVariables) {
                     ? execution.getVariable(reference.group(1).toLowerCase(Locale.ROOT))
                     : execution.getMatchVariable(Integer.parseInt(reference.group(2)));
             execution.countSteps((long) STEPS_PER_CHARACTER * value.length());
-            return Matcher.quoteReplacement(value);
+            return Matcher.quoteReplacement(
+                    reference.start() < headerLength ? value.replaceAll("\\p{Cc}", " ") : value);
         });
     }
 }

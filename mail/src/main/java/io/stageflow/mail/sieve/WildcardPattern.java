@@ -75,7 +75,7 @@ final class WildcardPattern {
         int lastStart = Math.min(maxStart, value.length() - segment.length());
         long stepCount = STEPS_PER_SEGMENT;
         int start = minStart;
-        for (; start <= lastStart && stepCount <= Execution.MAX_STEP_COUNT; start++) {
+        for (; start <= lastStart && stepCount <= execution.stepLimit; start++) {
             int length = 0;
             while (length < segment.length()
                     && (segment.charAt(length) == collation.foldCharacter(value.charAt(start + length))

@@ -57,6 +57,29 @@ class FilteredDeliveryTest {
                 .isEmpty();
     }
 
+    /** Each run on the large message takes about 20 million steps. */
+    @Test
+    void slowScriptCannotOccupyTheNode() {
+        fixture.activateScript("if header :contains \"a\" \"" + "a".repeat(999) + "b\" {} fileinto :create \"A\";");
+        String largeHeader = "A: " + "a".repeat(20_000);
+        for (int index = 0; index < 50; index++) {
+            fixture.deliverMessage(largeHeader);
+        }
+        int filedCount = fixture.listMessages("A").size();
+        assertThat(filedCount).isBetween(10, 30);
+        assertThat(fixture.listMessages("INBOX")).hasSize(50 - filedCount);
+
+        fixture.deliverMessage("A: a small field");
+        assertThat(fixture.listMessages("A")).hasSize(filedCount + 1);
+
+        // A backlog is filtered at once, but the times at which its messages were received count.
+        for (int index = 0; index < 50; index++) {
+            fixture.now = fixture.now.plusSeconds(2);
+            fixture.deliverMessage(largeHeader);
+        }
+        assertThat(fixture.listMessages("A")).hasSize(filedCount + 51);
+    }
+
     @Test
     void copiesHaveTheirOwnFlagsAndShareABody() {
         fixture.activateScript(

@@ -116,6 +116,15 @@ class ForwardingTest {
     }
 
     @Test
+    void variableAddsNoFieldToAMimeReply() {
+        fixture.activateScript("if header :matches \"subject\" \"*\" { vacation :mime \"A: ${1}\n\n${1}\"; }");
+        fixture.deliverMessage("To: " + USER + "\nSubject: =?UTF-8?Q?a=0D=0ABcc:_x?=");
+
+        assertThat(claimMessages().getFirst().getContent().toStringUtf8())
+                .endsWith("\r\nA: a  Bcc: x\r\n\r\na\r\nBcc: x");
+    }
+
+    @Test
     void loopEndsInTheMailbox() {
         fixture.activateScript("redirect \"carl@example.org\";");
         fixture.deliverMessage("X-Sieve-Redirected-From: other@example.test");

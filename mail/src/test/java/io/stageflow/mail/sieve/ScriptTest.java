@@ -134,12 +134,15 @@ class ScriptTest {
 
     private static Actions runScript(String script, String message) {
         return Script.compileScript(UTF_8.encode(script), /* canSend= */ true)
-                .computeActions(new Script.Input(
-                        new DecodedMessage(new byte[0], Body.wrap(message.getBytes(UTF_8)), List.of()),
-                        SENDER,
-                        RECIPIENT,
-                        Instant.parse("2027-01-06T04:31:00Z"),
-                        "INBOX"::equals));
+                .computeActions(
+                        new Script.Input(
+                                new DecodedMessage(new byte[0], Body.wrap(message.getBytes(UTF_8)), List.of()),
+                                SENDER,
+                                RECIPIENT,
+                                Instant.parse("2027-01-06T04:31:00Z"),
+                                "INBOX"::equals),
+                        Script.MAX_STEP_COUNT,
+                        _ -> {});
     }
 
     /** Describes each store as its folder and its flags. */
@@ -307,6 +310,31 @@ class ScriptTest {
                 .isEqualTo("4096");
     }
 
+    /** RFC 5173 5.2. */
+    @Test
+    void bodyTestSeesContainers() {
+        String message = """
+                Content-Type: multipart/mixed; boundary=b
+
+                --b
+                Content-Type: message/rfc822
+
+                Subject: inner
+
+                text
+                --b--
+                """.replace("\n", "\r\n");
+        assertThat(List.of(
+                        "\"message/rfc822\" :contains \"subject: inner\"",
+                        "\"multipart/mixed\" :contains \"\"",
+                        "\"message\" :contains \"text\"",
+                        "\"multipart/signed\" :contains \"\""))
+                .map(test -> runScript(REQUIREMENTS + "if body :content " + test + " { discard; }", message)
+                        .stores()
+                        .isEmpty())
+                .containsExactly(true, true, false, false);
+    }
+
     @Test
     void wildcardsMatchLikeARegularExpression() {
         SplittableRandom random = new SplittableRandom(1);
@@ -315,7 +343,8 @@ class ScriptTest {
             String value = drawText(random, "ab");
             var expected = Pattern.compile(key.replace("?", "(.)").replace("*", "(.*?)"))
                     .matcher(value);
-            assertThat(new WildcardPattern(key, true, Collation.OCTET, new Execution(null)).matchValue(value))
+            assertThat(new WildcardPattern(key, true, Collation.OCTET, new Execution(null, Script.MAX_STEP_COUNT))
+                            .matchValue(value))
                     .as("key=%s value=%s", key, value)
                     .isEqualTo(
                             expected.matches()

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.stageflow.cluster.delivery.UndeliveredRequest;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.Codec;
@@ -11,6 +12,7 @@ import io.stageflow.core.graph.FeedbackStage;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.GraphBuilder;
 import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.core.graph.UnavailableException;
@@ -42,6 +44,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -183,15 +186,35 @@ class FilterFaultTest {
         cluster.getSimulation().advanceTime(PHASE_DURATION.plusSeconds(3));
 
         assertThat(acknowledgedIds).hasSize(401);
-        assertThat(cluster.getMachines().listMachines())
-                .flatMap(machine -> machine.getProcess().getMetrics().listMetrics())
-                .filteredOn(metric -> metric.name().equals("source_undelivered_requests"))
-                .isNotEmpty()
-                .allMatch(metric -> metric.supplier().getAsDouble() == 0);
+        assertThat(readIds(UNFILTERED, "INBOX")).hasSize(401);
         assertThat(readIds(FILTERED.getFirst(), "INBOX")).isEmpty();
+        assertThat(streamMetric("source_undelivered_requests").sum())
+                .isEqualTo(401.0 * (FILTERED.size() + TOGGLED.size()));
+        assertThat(streamMetric("source_oldest_undelivered_seconds").max().orElseThrow())
+                .isBetween(15.0, 20.0);
+        for (var node : cluster.getMachines().listRunningNodes()) {
+            GraphRuntime<Envelope> runtime = node;
+            assertThat(runtime.getSource().checkKey(FILTERED.getFirst())).isEqualTo(OverloadReason.KEY_FLOODED);
+            assertThat(runtime.getSource().checkKey(UNFILTERED)).isNull();
+        }
+        assertThat(cluster.getMachines().listRunningNodes())
+                .flatMap(node -> node.listUndeliveredRequests(request -> request.ageSeconds() > 15, 1000))
+                .flatMap(UndeliveredRequest::keys)
+                .containsAll(FILTERED)
+                .doesNotContain(UNFILTERED);
+
         isFirstBodyUnreadable = false;
         cluster.waitUntilIdle();
         checkMailboxes();
+        assertThat(cluster.getMachines().listRunningNodes())
+                .allMatch(node -> node.getSource().checkKey(FILTERED.getFirst()) == null);
+    }
+
+    private DoubleStream streamMetric(String name) {
+        return cluster.getMachines().listMachines().stream()
+                .flatMap(machine -> machine.getProcess().getMetrics().listMetrics().stream())
+                .filter(metric -> metric.name().equals(name))
+                .mapToDouble(metric -> metric.supplier().getAsDouble());
     }
 
     private void startCluster(long seed) {
