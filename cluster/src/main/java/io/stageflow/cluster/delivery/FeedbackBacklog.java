@@ -1,9 +1,9 @@
 package io.stageflow.cluster.delivery;
 
-import io.stageflow.cluster.partition.OutboxTable;
-import io.stageflow.cluster.partition.PartitionLayout;
 import io.stageflow.cluster.graph.proto.OutboxChannel;
 import io.stageflow.cluster.graph.proto.PendingItem;
+import io.stageflow.cluster.partition.OutboxTable;
+import io.stageflow.cluster.partition.PartitionLayout;
 import io.stageflow.core.graph.KeyValueReader;
 import java.time.Duration;
 import java.util.Comparator;

@@ -30,7 +30,7 @@ final class LoginConfiguration {
         URI uri = URI.create(text);
         InetAddress address =
                 uri.getHost() == null ? null : NetUtil.createInetAddressFromIpAddressString(uri.getHost());
-        if (!"https".equalsIgnoreCase(uri.getScheme())
+        if (!("https".equalsIgnoreCase(uri.getScheme()) && uri.getHost() != null)
                 && !("http".equalsIgnoreCase(uri.getScheme()) && address != null && address.isLoopbackAddress())) {
             throw new IllegalArgumentException("expected an https URL, or an http URL with a loopback address");
         }

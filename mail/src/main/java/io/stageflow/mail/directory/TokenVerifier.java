@@ -9,12 +9,18 @@ import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.Resource;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.stageflow.core.graph.UnavailableException;
+import java.io.IOException;
+import java.net.URI;
 import java.net.URL;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
@@ -23,6 +29,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,10 +60,7 @@ public final class TokenVerifier {
                 JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), new JOSEObjectType("application/at+jwt"), null));
         processor.setJWSKeySelector(new JWSVerificationKeySelector<>(
                 algorithms,
-                JWKSourceBuilder.<SecurityContext>create(
-                                options.keySetUrl(),
-                                new DefaultResourceRetriever(
-                                        FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES))
+                JWKSourceBuilder.<SecurityContext>create(options.keySetUrl(), TokenVerifier::fetchKeySet)
                         .refreshAheadCache(false)
                         .outageTolerant(OUTAGE_TOLERANCE.toMillis())
                         .build()));
@@ -63,6 +68,29 @@ public final class TokenVerifier {
                 options.audience(),
                 new JWTClaimsSet.Builder().issuer(options.issuer()).build(),
                 Set.of("exp")));
+    }
+
+    /** The library's retriever has a timeout per read only, and logins wait for the whole response. */
+    private static Resource fetchKeySet(URL url) throws IOException {
+        HttpClient client = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .followRedirects(HttpClient.Redirect.NORMAL)
+                .build();
+        try {
+            HttpResponse<String> response = client.sendAsync(
+                            HttpRequest.newBuilder(URI.create(url.toString())).build(),
+                            BodyHandlers.limiting(BodyHandlers.ofString(), MAX_KEY_SET_BYTES))
+                    .orTimeout(FETCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+            if (response.statusCode() != 200) {
+                throw new IOException("the response has statusCode=" + response.statusCode());
+            }
+            return new Resource(response.body(), null);
+        } catch (CompletionException failure) {
+            throw new IOException(failure.getCause());
+        } finally {
+            client.shutdownNow();
+        }
     }
 
     /**

@@ -113,8 +113,8 @@ final class LoginCommand {
         UserDirectory directory = context.directory();
         TokenVerifier verifier =
                 Objects.requireNonNull(context.settings().loginMethods().tokenVerifier());
-        Optional<TokenVerifier.Token> verified = context.loginThrottle()
-                .runLookup(connection.getClientAddress(), () -> verifier.verifyToken(bearer.token()));
+        // It holds no permit of the client's address, or a slow issuer would delay that address's password logins.
+        Optional<TokenVerifier.Token> verified = verifier.verifyToken(bearer.token());
         Optional<Account> account = verified.flatMap(
                 token -> awaitDirectory(() -> directory.findAccount(token.userName(), /* includesDisabled= */ false)));
         if (verified.isEmpty() || account.isEmpty()) {

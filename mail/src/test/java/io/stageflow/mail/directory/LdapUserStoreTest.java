@@ -170,6 +170,36 @@ class LdapUserStoreTest {
         }
     }
 
+    /** A token needs no bind, so the server does not refuse its user. */
+    @Test
+    void findsDisabledUsersOnlyForAMasterUser() throws Exception {
+        Server server = new Server(
+                """
+                moduleload ppolicy
+                attributetype ( 1.3.6.1.4.1.32473.1 NAME 'userAccountControl' SYNTAX 1.3.6.1.4.1.1466.115.121.1.27 )
+                attributetype ( 1.3.6.1.4.1.32473.2 NAME 'nsAccountLock' SYNTAX 1.3.6.1.4.1.1466.115.121.1.15 )""",
+                formatUser("off1", "pwdAccountLockedTime: 000001010000Z"),
+                formatUser("off2", "userAccountControl: 66050"),
+                formatUser("off3", "nsAccountLock: TRUE"),
+                formatUser("on1", "pwdAccountLockedTime: 20200101000000Z"),
+                formatUser("on2", "userAccountControl: 66048"),
+                formatUser("on3", "nsAccountLock: false"));
+        List<String> names = List.of("off1", "off2", "off3", "on1", "on2", "on3");
+        try (TestProcess _ = server.startProcess()) {
+            StoredDirectory directory = openDirectory(server.url);
+            assertThat(names)
+                    .allMatch(name -> directory
+                            .findAccount(name + "@a.test", /* includesDisabled= */ true)
+                            .join()
+                            .isPresent())
+                    .filteredOn(name -> directory
+                            .findAccount(name + "@a.test", /* includesDisabled= */ false)
+                            .join()
+                            .isPresent())
+                    .containsExactly("on1", "on2", "on3");
+        }
+    }
+
     /** MIT Kerberos keeps its keys in the user's entry, independently of userPassword. */
     @Test
     void sessionEndsAfterAPasswordChangeThatKeepsTheKerberosPassword() throws Exception {

@@ -28,11 +28,15 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.apache.commons.codec.digest.Crypt;
 import org.junit.jupiter.api.AfterAll;
@@ -43,6 +47,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Logins with OAuth tokens and by master users, on real nodes. */
 class LoginMethodsTest {
     private static final String ISSUER = "https://issuer.example.test";
+
+    private static final CountDownLatch slowResponseStart = new CountDownLatch(1);
+    private static volatile boolean isIssuerSlow;
 
     @TempDir
     static Path directory;
@@ -58,6 +65,12 @@ class LoginMethodsTest {
         issuer.createContext("/keys", exchange -> {
             try (exchange) {
                 exchange.sendResponseHeaders(200, 0);
+                while (isIssuerSlow) {
+                    exchange.getResponseBody().write(' ');
+                    exchange.getResponseBody().flush();
+                    slowResponseStart.countDown();
+                    LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+                }
                 exchange.getResponseBody().write(new JWKSet(key).toString().getBytes(UTF_8));
             }
         });
@@ -213,6 +226,43 @@ class LoginMethodsTest {
         }
     }
 
+    /** All users of a webmail server have one address, which may run 8 attempts at a time. */
+    @Test
+    void slowIssuerDelaysNoPasswordLogin() throws Exception {
+        SignedJWT rotated = new SignedJWT(
+                new JWSHeader.Builder(JWSAlgorithm.RS256).keyID("second").build(),
+                createClaims().build());
+        rotated.sign(new RSASSASigner(key));
+        List<Client> waitingClients = new ArrayList<>();
+        try (Client cached = new Client("imap");
+                Client password = new Client("imap")) {
+            assertThat(cached.sendLine(formatBearer("", createToken(claims -> claims))))
+                    .startsWith("t OK");
+            for (int index = 0; index < 10; index++) {
+                waitingClients.add(new Client("imap"));
+            }
+            isIssuerSlow = true;
+            for (Client client : waitingClients) {
+                client.writeLine(formatBearer("", rotated.serialize()));
+            }
+            slowResponseStart.await();
+
+            assertThat(password.sendLine(formatPlain("\0alice@example.test\0secret")))
+                    .startsWith("t OK");
+            for (Client client : waitingClients) {
+                assertThat(client.reader.ready()).isFalse();
+            }
+            for (Client client : waitingClients) {
+                assertThat(client.reader.readLine()).matches("\\+ .*|t NO \\[UNAVAILABLE.*");
+            }
+        } finally {
+            isIssuerSlow = false;
+            for (Client client : waitingClients) {
+                client.close();
+            }
+        }
+    }
+
     @Test
     void reportsMissingKeysAsAnOutage() throws Exception {
         TokenVerifier verifier = new TokenVerifier(
@@ -292,9 +342,13 @@ class LoginMethodsTest {
             assertThat(greeting).contains("OAUTHBEARER", "XOAUTH2");
         }
 
+        void writeLine(String line) throws IOException {
+            socket.getOutputStream().write((line + "\r\n").getBytes(UTF_8));
+        }
+
         /** Returns the first line of the response. */
         String sendLine(String line) throws IOException {
-            socket.getOutputStream().write((line + "\r\n").getBytes(UTF_8));
+            writeLine(line);
             return reader.readLine();
         }
 
