@@ -81,3 +81,9 @@ The change removes the inference, but hardly any lines in total: the holds, the 
 
 Reading each backslash literally would have silently changed the files that double them, as the properties syntax required. So a doubled one
 keeps its meaning, and a single one is an error that names the key. That includes a password that ends with one, which used to swallow the next line.
+
+## Reads of the registry
+
+- Each node reads the registry's list of changed addresses once a second, and other addresses cost no read at RCPT. A node that has not read
+  the list for 5 s reads the record of each address, and answers 451 if it cannot. With LDAP, a node reads an entry's mailbox
+  from the registry unless it is one of up to 32,768 cached ones.

@@ -168,3 +168,11 @@ the goodput**, because the window stays too large to measure it. A signal of idl
 Completions before the target now also restore the window, up to its size of the last 30 s, in proportion to their margin.
 In simulation, goodput was back in the second after a 1 s stall with and without that rule. It matters when the latency without
 queueing is over half of the target, as with batching on real nodes.
+
+## The parts of admission
+
+| Part | Job |
+|---|---|
+| `LoadMonitor` | Publishes the queue delays of the event loop, the message log and the stages, the age of undelivered requests, and memory use |
+| Window | The requests between admission and the end of the stateless stages, and those of takeovers, at which their latency is 100-150 ms. It starts small after a restart. Network time extends that target, for round trips of up to 1 s |
+| Cutoff | Settles where one priority fills the window. Lower priorities then get nothing, and higher ones may exceed the window in a burst |

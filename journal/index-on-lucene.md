@@ -58,3 +58,13 @@ One folder held the corpus's easy ham, repeated, on three nodes of two cores eac
   short messages, and so also missed what prefixes cost in real text.
 - In a header search, Lucene's lookup and copy of each value take 60% of the time. Sorted doc values would test each distinct
   value once, but sort at every flush. They were not built.
+
+## Cost of indexing from bodies
+
+`IndexBenchmark`, in the test sources of `mail`, on shared 8-core AMD EPYC virtual machines: three runs of 600,000 messages with 25 MiB, [without summaries](summaries.md), reads or the network.
+
+| Per message and recipient | `corpus` | `inbound` |
+|---|---|---|
+| Parse and invert | 41-44 µs | 65-70 µs |
+| Each of two copies: flush and merges | 12-17 µs | 18-22 µs |
+| Bytes written per copy | 1,228 | 1,596 |

@@ -90,3 +90,14 @@ A temporary build switched the pause on and off between runs of 32 s, on one war
 The first run of each system was its first at that rate, and probably included compilation. The pause gains Stageflow 16%, and is kept.
 Its price is that a request behind a refused one may wait 100 ms. The target of 2 stays out of reach, because the hash, which both
 systems run, takes most of the CPU.
+
+## Method of the published runs
+
+In the first two rows the systems alternated, each run on a new cluster; the third pair used other
+machines. The overload row is from a third set of machines, with all runs of Stageflow on one cluster and then all of Kafka. After at least 120 s of warm-up load, each case lasts 32 s (40 s with a slow node), of which the first
+quarter is not measured. Accounts follow Zipf(0.9) over a million, on 200 pipelined connections. Both systems use the
+same HTTP front end and hash code, without TLS.
+
+Kafka runs broker, front end and Streams in one JVM per node: 10 partitions, three replicas, two in sync, `acks=all`, a
+100 ms linger, `exactly_once_v2` with 1 s commits, and an in-memory store. Its front end answers 429 for a partition that
+lags by 5,000 events.

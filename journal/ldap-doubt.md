@@ -41,3 +41,12 @@ A group of which the server hides only some members still looks like one with de
 | **Keep 16 known ids, and hold if most are gone** | Chosen. It answers at the first lookup, and costs 16 searches only when an address changes its owner |
 
 Entries that are recreated slowly, while most of the sample remains, still count as new users.
+
+## Rules for groups and references
+
+An entry is a group if
+it has members, or a class named like a group or list, and is no person or account. A group gets 451 if no member is readable, one
+gets 451, or it lists addresses (`rfc822MailMember`). A `contact` is no recipient.
+
+A reference to a server that is not configured causes 451, but Active Directory's
+references to its DNS and configuration partitions are ignored. A `posixGroup` gets 451 too if no entry has one of its `memberUid` values.

@@ -86,3 +86,16 @@ warning at every start. The Vector API is not used.
 
 Hashing the first eight bytes of all words without a branch, and the long words in a second pass, was 2% slower in three rounds (97, 81
 and 112 µs against 99, 83 and 115). The guess that the branch on a word's length was expensive was wrong.
+
+## Limits of the scorer's decoder
+
+Search uses the same decoder. It handles encoded words, RFC 2231 parameters, base64, quoted-printable, attached
+messages, the JDK's charsets and HTML. Text with a missing or unknown charset is read as UTF-8, invalid bytes as
+windows-1252, and a broken multipart as plain text.
+
+| Limit | Beyond it |
+|---|---|
+| Header field: 64 KiB; HTML tag: 2,048 characters | The rest is ignored |
+| Nested multiparts: 32; boundary: 200 bytes | The part is read as plain text |
+
+The stored message is always complete.

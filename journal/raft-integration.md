@@ -145,3 +145,6 @@ The WAL records the checksum too, half a second after a group's last entry at th
 A candidate keeps its term and repeats its request until a voter refuses, so a vote counts however late it is. After a split vote, the wait doubles with each term that commits nothing.
 
 A starved leader waits for no answer when it hands over its groups, so its pending requests are repeated.
+
+- A loss on two members goes unnoticed if both disks are rolled back, or if one is and the other's damaged record is less than about a second older than its crash.
+  So does the loss of an operation other than a delivery, if the damaged member had not learned by then that it was committed.

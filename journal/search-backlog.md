@@ -60,3 +60,14 @@ Sets were as large as the segment, and are now as large as the mailbox. `IndexBe
 
 A mailbox with 3% of the messages shows no change, and smaller ones were not measured. `TEXT` and `FROM` remain slower than with mapped files.
 Reading several pages at once is untried.
+
+## The cap of the backlog over time
+
+| Age of the backlog | New mail without a summary |
+|---|---|
+| Up to 1 minute | Is not indexed |
+| 1 to 15 minutes | Partly joins the backlog, which reaches its cap at 15 minutes. The rest is indexed within about 10 s |
+| Later | Is all indexed |
+
+If that falls behind, admission slows from 110% of the cap and stops at 120%.
+The backlog waits until 3 s after the last refusal, unless three in four of the leader's partners have spare CPU.

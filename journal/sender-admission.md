@@ -128,3 +128,17 @@ What failed:
 
 An `inbound` flood has a limit that no policy moves. Half of it is one-message connections from the same sources as other mail, and each costs about
 210 µs until RCPT. At four times peak that is half of the CPU.
+
+## Rules for single connections
+
+| Case | Rule |
+|---|---|
+| New connection | Gets 421 before open ones of its class get 451 at MAIL. One in 64 unknown or probationary ones counts as good, to earn a history |
+| Open connection | Keeps its priority unless its sender becomes suspected or surging. A good or trusted sender's MAIL waits up to 1 s for room. It closes after 20 refusals in a row, or sooner if the node has too many connections |
+| Surge | Sixteen further recipients count as one attempt. The usual share is that of the last hour without refusals, since the node's start |
+| Recipients after the 100th | Have the surging priority, unless the sender is trusted, and get 452 |
+| Over eight connections, and more than an equal share | Last in its class. A sender with most of the connections counts as unknown at worst |
+| An unknown recipient, a protocol error or a stall, and no message | Counts as a spam verdict |
+| Mostly mail to a flooded mailbox | DATA gets 421 instead of 452 while the node refuses connections |
+| 10 s behind 16 KiB/s (256 KiB/s above its share) | Gets 421 while spam sources are refused, or from half the connection limit. After 3 s from 70% of the limit, or while uploads wait for memory |
+| Connection limit | Spam sources and senders above their share get half of it, and nothing while uploads wait for memory. The last 15% is for good and trusted senders |

@@ -169,3 +169,20 @@ transport, whose handshake `NettyTransportTest` covers.
 The event loop and the workers compete for cores only after `SimulatedMachine.setSharesCores`,
 with which `ClosedLoopTest` runs admission, sender priority, linger and deferral together.
 Stages verify only the size of a body that is not in memory; clients verify its bytes.
+
+## What checks each invariant
+
+| Invariant | Safety | Liveness |
+|---|---|---|
+| I1 | The memory gauges stay within the budget (sampled every second) | |
+| I2 | At the acknowledgment, the body's bytes have reached two devices; a session's replies keep their order | Every node accepts again |
+| I3 | A refused or aborted request is never applied | Every commit succeeds or fails |
+| I4 | An applied body has reached two devices | |
+| I5 | A referenced body has the right bytes and is not reclaimed; a released one stays until its output is processed | It is readable with one more node down; a released one is reclaimed |
+| I6, I7, I9 | No request is applied twice, or before an earlier one of its session | |
+| I8 | A read sees everything that any replica had applied when it began; the loss generation, and with it UIDVALIDITY, never changes | |
+| I10 | | Every acknowledged request is applied; superseded streams close |
+| I11 | All replicas apply the same sequence, across restarts. A member that restarted during an outage and reports itself complete has its records | Every member catches up; every move and command ends |
+| I12 | A deferred stage's answer is complete for its coverage | Every output is covered |
+| I13 | A clone never accepts requests | |
+| I14 | All replicas apply an entry with the same version, and their state checksums agree | The new version takes effect, and a retry applies every failed item |

@@ -112,3 +112,12 @@ message is UTF-8: it made a language evidence of spam. Both rows were then read 
 The higher power needs a new model format and is no better overall, so it was dropped. The price of the fix is spam whose only
 evidence is the vocabulary of footers ("free offer", "click here to be removed"), as in `inbound`. Words alone do not
 separate phishing from the notices that it imitates; that needs sender authentication, which Rspamd has.
+
+## Cost of the scorer alone
+
+Thread CPU time in a warm loop on a shared 8-core virtual machine, with 10,000 random signatures of 16 to 63 bytes:
+
+| Mean message | Time |
+|---|---|
+| `corpus`, 5.5 KB | 26-32 µs |
+| Legitimate `inbound`, 38 KB | 78-95 µs |

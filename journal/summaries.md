@@ -102,3 +102,13 @@ Scoring with its summary is now the largest part, and its profile is flat: no fu
 | Six bits per character in summaries | 0.3% of a node |
 | The Vector API for splitting, tags and signatures | 25 µs, but only once it is compiled, and with a second implementation for other processors |
 | An AOT cache by default | Unchanged from [the earlier trials](jit-options.md): it holds no compiled code, and the compiler took 3% on 100 nodes |
+
+## The steps of indexing
+
+1. Scoring reduces each message to a *summary* of about 4 KB: its distinct words and header columns. That travels with the deliveries, and waits in
+   the leader's memory for up to 15 s. The leader inverts ranges of up to 1,024 messages, after at most 3 s. A busy leader gives them to a partner, and a former leader finishes its own.
+2. A message without a summary is read, at several times the cost: mail that was uploaded, deferred, left by a failed leader, or has over 8,191 distinct words.
+   Its range goes to any member or partner with [spare capacity](../docs/slow-nodes.md).
+3. Two members get the result. The third stands in for one that is down, slow, busy or full.
+4. They search it in memory, and commit it to [Lucene](index-on-lucene.md) when the buffer is full, or after a minute. After a crash, the buffer's messages are indexed again.
+5. Up to 32 segments merge into one of at most 1 GiB, if that needs at most a quarter of the free disk space.

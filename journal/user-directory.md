@@ -27,3 +27,8 @@ fault on a page.
   sender from SPF. Domains are now sent in their `xn--` form, and other such characters as `?`.
 - With clamd killed for 5 s under load on three nodes, new mail got 451. All 768 accepted messages were delivered, and
   none took the fallback.
+
+## The cost of quotas
+
+Quotas of 10 GiB add 1% to the CPU time of a message: the mean of five pairs of runs, from -4% to 4%, with a million mailboxes
+([method](provider-features.md)). A read at RCPT adds 16% to 46% to its message.

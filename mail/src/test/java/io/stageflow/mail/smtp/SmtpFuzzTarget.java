@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 
-/** A Jazzer target for the SMTP session; {@code docs/smtp.md} has the command. */
+/** A Jazzer target for the SMTP session; {@code docs/simulation.md} has the command. */
 public final class SmtpFuzzTarget {
     /** A byte from 0xf0 up stands for one of these, which lets the fuzzer reach every state quickly. */
     private static final List<String> TOKENS = List.of(
