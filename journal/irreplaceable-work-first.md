@@ -193,3 +193,49 @@ In the last two they took 8-11% and 3-4%, and the host took 5-7% of the first pe
 
 One node halted with "No value present" 0.4 s after it became starved. Its stack was lost. By reading, `RangeScheduler` selected a range's processor twice and required the second selection to find one, although
 a partner can become suspected in between. The first selection is now the fallback. No test reproduces it.
+
+## The missed rows, measured again
+
+[`stragglers`](stragglers.md) has its own entry.
+
+### The storm's loss is the index, and it is all spam
+
+Three nodes of 0.33 cores, side by side on an EPYC machine, storms of 60 s, one run each. All are invalid, with second peaks 20-45% above the first.
+
+| Pair | Build | Goodput | Spam among it | Indexed per message | Good history accepted at once |
+|---|---|---|---|---|---|
+| 1 | 38ef07e6 | 1,087 | 77% | 0 | 100% |
+| 1 | c5814c27 | 781 | 66% | 1.27 | 100% |
+| 2 | With `disabled_mechanisms=summaries` | 1,535 | 83% | 0 | 100% |
+| 2 | Without that | 1,139 | 73% | 1.27 | 100% |
+
+Summaries alone reproduce the ratio: 0.74 against 0.72. The older build postponed the whole index of a storm, and filled that CPU with spam. The new one keeps mail searchable, and still exceeds its first peak by 30% or more, so nothing was changed.
+The 98.3% did not recur. An ablation of the other mechanisms was void: it freed space by punching holes into old segments, and the nodes spent up to a third of their CPU on reading the log.
+
+### The bad day on 16 nodes
+
+EPYC, data on tmpfs, overloads of 60-90 s, other clusters beside it. **Still no run is valid**, for [the same reasons](stragglers.md#why-the-runs-are-invalid).
+
+| Cores; heap, MiB | Peaks | Goodput | Legitimate per core | IMAP p99, ms | Unanswered on healthy nodes | Failures |
+|---|---|---|---|---|---|---|
+| 0.25; 768 | 2,669; 3,906 | 2,280 | 558 | 528 | 0 | IMAP |
+| 0.4; 768 | 5,235; 5,931 | 5,052 | 659 | 393 | 0.06% | Unanswered |
+| 0.4; 1,024 | 3,508; 4,739 | 3,050 | 427 | 365 | 0 | None |
+
+On one machine the generator opens at most 937 connections to each of 16 nodes, which the second run's load fills in half a second. Earlier, [that limit](thread-priorities.md#the-first-full-collection) turned a pause of the collector into
+unanswered attempts; the cause was not logged this time. With two nodes per generator, the limit is 7,500.
+
+### A flood and a zone, each with a starved node
+
+Nine nodes of 0.33 cores on tmpfs, single windows of 20-35 s, on a host whose speed changed by half between windows.
+
+| Case | Legitimate mail accepted at once: without a balancer | With one | Slowest sampled delivery, s |
+|---|---|---|---|
+| 1,000 messages/s, and 5,000 to one mailbox | 83.4% | 99.5% | 2.7 |
+| 1,400, and 10,000 to one mailbox | 90.2% | 100% | 2.3 |
+| 1,400 with a zone down | 69.8% | 87.9% | 8.5; 5.5 |
+
+**The flood's row holds only behind a balancer.** Without one, no design can meet it or the zone's: a node with a tenth of its CPU gets a ninth or a sixth of the senders. If it spent all of that on mail, about 91% and 86% would be accepted.
+A sending server that gets 421 as the greeting tries the domain's next address, which the generator does not. Spam sources still lose to the flood (T27): 87% of all other mail was accepted in the second row, with a balancer.
+
+The last row was above half of peak, since the survivors accepted only 69% of all mail before the fault. It shows that a starved survivor then limits its partitions: 50 to 290 recipients a second were refused for that.
