@@ -73,3 +73,10 @@ A backup that costs only what changed needs a change mark per mailbox, which is 
 per mailbox. It was not built: at 15 messages per mailbox and day, nearly every mailbox changes between daily backups. `--shard K/N` divides
 the work instead. It selects by a hash of the key, since a split between two commands would make partition ranges overlap or leave gaps.
 At the rate above, 32 shards would visit 40 million changed mailboxes in under an hour, plus the time for their bytes. That was not measured.
+
+## Names of snapshots, and the gap of a restore
+
+A snapshot is named after the time, or after the second that follows the newest snapshot if that is later.
+
+A restore with `--keep-uid-validity` keeps the UIDs of the backup. Each folder then skips the UIDs that clients may have seen since: 8,388,608, plus 16 per second of the snapshot's age,
+plus the gap of each restore since the snapshot. The command records its gap in `restores/` beside the snapshots.

@@ -48,16 +48,16 @@ A sampled delivery that times out has its mailbox read back, whatever `--check-o
 
 ## Details of the scenarios and the generator
 
-**`zone-outage`.** Half of peak, in three zones. One zone stops without closing its connections; then a survivor is slow; another is killed for 15 s; the zone restarts, and its clients return. Fails below 99% accepted while all survivors are healthy. The first 5 s, and the crash until 30 s after the restart, are not judged
+**`zone-outage`.** Half of peak, in three zones. One zone stops without closing its connections; then a survivor is slow; another is killed for 15 s; the zone restarts, and its clients return. Fails below 99% accepted while all survivors are healthy. The first 5 s, and the crash until 30 s after the restart, are not judged.
 
 With `--pin`, `--cgroup` or `--cluster`, the generator polls its sockets every 0.2 ms, so that no node pays for waking it.
 
 **`provider-day`.** Mail has a mean of 75 KB. A tenth goes to `--reader-mailboxes` (500), which are first filled with a median of 2,000 messages. Each session logs in with TLS and runs 20 commands,
-and 125 sessions per message and second are held in `IDLE` or charged for ([method](benchmark-method.md#provider-day)). Reads are warmer than a provider's, because the page cache is not limited.
+and 125 sessions per message and second are held in `IDLE` or charged for. Reads are warmer than a provider's, because the page cache is not limited.
 
 **Bad-day goodput per core.** The backlog costs all CPU time of the recovery beyond what its new mail would cost at peak.
 
-**Delivery time.** It includes the login and up to a quarter more for polling. A message that is missing after 60 s counts with that age
+**Delivery time.** It includes the login and up to a quarter more for polling. A message that is missing after 60 s counts with that age.
 
 `--hosts 127.0.0.1` gives zones to a build whose `cluster start` lacks `--zones`.
 

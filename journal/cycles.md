@@ -164,4 +164,4 @@ and uses 1.2% of a core under the profiler, and scrubbing 0.5%. Neither changed.
 
 While the CPU is saturated, and deferred work has less than 40% of it, the event loop runs in *cycles* of up to 10 ms: it polls its sockets, runs all tasks,
 writes once to each peer, and sleeps. Nothing wakes it, so a batch shares each hand-off to a thread and each fsync. It does not sleep while a stage
-or the log has more work than its threads can take, or while the node is starved. `event_loop_cycle_seconds` is the interval.
+or the log has more work than its threads can take (a stage hands over the work of four cycles), or while the node is starved. `event_loop_cycle_seconds` is the interval.

@@ -93,7 +93,7 @@ systems run, takes most of the CPU.
 
 ## Method of the published runs
 
-In the first two rows the systems alternated, each run on a new cluster; the third pair used other
+In the first two rows of [the comparison](../docs/kafka-comparison.md) the systems alternated, each run on a new cluster; the third pair used other
 machines. The overload row is from a third set of machines, with all runs of Stageflow on one cluster and then all of Kafka. After at least 120 s of warm-up load, each case lasts 32 s (40 s with a slow node), of which the first
 quarter is not measured. Accounts follow Zipf(0.9) over a million, on 200 pipelined connections. Both systems use the
 same HTTP front end and hash code, without TLS.

@@ -101,8 +101,11 @@ If another member stops, the target copies from the source instead. But the move
 A move also waits for a source on which a [read error](../docs/message-log.md#read-errors) may hide a body that its partners lack, even while that source is down
 ([XL1](../docs/known-issues.md)), until the error ends or compaction deletes the segment.
 
-**The map group.** Its leader polls all nodes' health every 5 s, or every second during moves, and plans the moves.
+**The map group's** leader polls all nodes' health every 5 s, or every second during moves, and plans the moves.
 Requests never wait for it. Heartbeats carry the epoch, and a node that is behind fetches the committed map, 59 kB for [1,000 nodes](../docs/scale.md).
 It keeps two checksummed copies.
 
 `node check-stop` lists the partners that are down, catching up or missing files, and the moves in copysets of which the node holds data. With none, the node can stop.
+
+**During a move.** A member that restarts meanwhile waits for the target, and for the source
+unless it had [excluded](../docs/message-log.md#restart-without-a-member) it. A target that stays down, slow or full is replaced, and becomes a further source.

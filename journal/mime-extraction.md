@@ -89,7 +89,7 @@ and 112 µs against 99, 83 and 115). The guess that the branch on a word's lengt
 
 ## Limits of the scorer's decoder
 
-Search uses the same decoder. It handles encoded words, RFC 2231 parameters, base64, quoted-printable, attached
+Scoring and search use one decoder. It handles encoded words, RFC 2231 parameters, base64, quoted-printable, attached
 messages, the JDK's charsets and HTML. Text with a missing or unknown charset is read as UTF-8, invalid bytes as
 windows-1252, and a broken multipart as plain text.
 

@@ -83,9 +83,13 @@ Ending the drops in the middle of the stuck runs confirmed this. The first test,
 
 ## Rules and constants of the implementation
 
-**A command's deadline.** The sender derives it from the time in the leader's last answer, and allows for a leader's clock that is 10% slower; wall clocks play no part. The leader refuses a command after its deadline, and refuses queries while an expired command is uncommitted.
+**A command's deadline.** The sender derives the deadline from the time in the leader's last answer, and allows for a leader's clock that is 10% slower; wall clocks play no part. The leader refuses a command after its deadline, and refuses queries while an expired command is uncommitted.
 
-**A query's witness.** After 25 ms the sender asks the other witness too. If a request may run as a command and most do, a loaded sender asks only after the result. If none confirms, or the voters are changing, the leader confirms its role with a follower first.
+**A query.** The sender asks the leader for the result and, at the same time, another member for its term. The result counts if that member has the leader's term
+and is a **witness**: a healthy voter that forms a majority with the leader.
+After 25 ms the sender asks the other witness too. If a request may run as a command and most do, a loaded sender asks only after the result. If none confirms, or the voters are changing, the leader confirms its role with a follower first.
+
+**Late requests.**
 
 - When a request is 400 ms late, the sender asks the other members who leads, and repeats the request if the answer has changed. Lookups and retries back off, and avoid members that answer slowly.
 - The sender also probes the receiver of a late or failed request. If that stays silent for 2 s, another member relays the requests and holds the watches, until a probe succeeds. One failed link therefore makes no partition unavailable.
@@ -118,9 +122,9 @@ A follower that does not answer gets only empty requests, so it costs the leader
 
 A new group elects its first leader once all three members have stored its members, so a node that lacks them has lost data.
 
-**After a long absence.** The replica copies the leader's state in 128 KiB chunks, pausing after each for as long as it took. Each chunk also carries the changes to the part already copied, so the copy ends current and needs no old WAL. The old state stays until then. A write stall pauses the copy, and a failed copy is deleted
+**After a long absence.** The replica copies the leader's state in 128 KiB chunks, pausing after each for as long as it took. Each chunk also carries the changes to the part already copied, so the copy ends current and needs no old WAL. The old state stays until then. A write stall pauses the copy, and a failed copy is deleted.
 
-**A damaged WAL record.** Scrubbing verifies the current segment at 1 MiB/s, and replaces a damaged one with a checkpoint and a flush of the state. A record that a start finds damaged is skipped, and its group catches up as after a rollback
+**A damaged WAL record.** Scrubbing verifies the current segment at 1 MiB/s, and replaces a damaged one with a checkpoint and a flush of the state. A record that a start finds damaged is skipped, and its group catches up as after a rollback.
 
 **A RocksDB write stall.** No write waits for RocksDB, so the node keeps answering; its cache holds the writes that were under way. After a full disk or a failed fsync, the WAL rewrites the same records every 500 ms.
 
@@ -139,12 +143,16 @@ If that entry is known to be committed, both have lost it, and UIDVALIDITY chang
 | Apply | The target stores the last sequence of each channel, and ignores repeated items |
 | Delete | The leader replicates its progress four times a second |
 
-The WAL records the checksum too, half a second after a group's last entry at the latest. A start compares it before it writes the result of a replay.
+**State checksums.** The WAL records a group's checksum, half a second after a group's last entry at the latest. A start compares it before it writes the result of a replay.
 
 **Elections.** A leader steps down after 1.2 s without a majority (5 s if its followers are slow, 15 s if they are stalled); while it has uncommitted entries, only answers to them count.
 A candidate keeps its term and repeats its request until a voter refuses, so a vote counts however late it is. After a split vote, the wait doubles with each term that commits nothing.
 
 A starved leader waits for no answer when it hands over its groups, so its pending requests are repeated.
 
+**Limits.**
+
 - A loss on two members goes unnoticed if both disks are rolled back, or if one is and the other's damaged record is less than about a second older than its crash.
   So does the loss of an operation other than a delivery, if the damaged member had not learned by then that it was committed.
+- A block cache miss on a slow disk can delay the whole node. The event loop reads RocksDB for stale queries, watches, outboxes and the outputs of
+  deferred stages, and with one core for everything.

@@ -63,6 +63,8 @@ Reading several pages at once is untried.
 
 ## The cap of the backlog over time
 
+A partition's backlog is capped at what its healthy members could index in 75 s.
+
 | Age of the backlog | New mail without a summary |
 |---|---|
 | Up to 1 minute | Is not indexed |

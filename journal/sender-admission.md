@@ -131,6 +131,8 @@ An `inbound` flood has a limit that no policy moves. Half of it is one-message c
 
 ## Rules for single connections
 
+These refine the [classes of senders](../docs/smtp.md#who-is-refused-under-overload).
+
 | Case | Rule |
 |---|---|
 | New connection | Gets 421 before open ones of its class get 451 at MAIL. One in 64 unknown or probationary ones counts as good, to earn a history |

@@ -139,7 +139,7 @@ With these changes, 100,000 seeds passed on `0cbe640`.
 | `ignore-evicted-chunk-lists` | Wipe, kill | 3 of those |
 | `release-only-on-nodes` | Kill | 9 of those |
 
-Each script names the faults that expose its bug, and a failing seed. `PlantedBugTest` runs that seed in every build. If a
+Each script in `simulation/planted-bugs/` names the faults that expose its bug, and a failing seed. `PlantedBugTest` runs that seed in every build. If a
 change of timing has invalidated it, the test tries the next 99, which takes longer until `--pin-planted-bugs` stores new seeds.
 
 ## The model and its distributions

@@ -145,7 +145,7 @@ a stall and a probe. Copying one group at a time, or ingesting sorted files, is 
 
 ## The table of three machines
 
-Measured on three four-core virtual machines, with tiny messages to 100 recipients each ([method](stored-mail-growth.md#three-machines)):
+Measured on three four-core virtual machines, with tiny messages to 100 recipients each ([method](#three-machines)):
 
 | Stored deliveries | 1 million | 10 million | 100 million |
 |---|---|---|---|
@@ -156,3 +156,10 @@ Measured on three four-core virtual machines, with tiny messages to 100 recipien
 | Search for one word in a mailbox of about 100 messages | 12-18 ms | 17-20 ms | 15-20 ms |
 
 At 100 million, the restarted node had fallen behind during the load, and had to [copy its state](../docs/partitions.md#recovery).
+
+## Estimates for 20 TB
+
+| Work | Grows with | Estimate |
+|---|---|---|
+| Search | The mailbox, one lookup per index segment, and the gaps in each member's coverage | 3,000 lookups, plus about 0.1 ms per message of a small mailbox |
+| Removing expunged mail from the index | One lookup per mailbox and index segment | 3,000 lookups per mailbox and commit |
