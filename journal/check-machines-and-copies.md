@@ -13,8 +13,8 @@ No run lost mail or gave a wrong answer. Each row is one run, unless it has a co
 
 | Promise | Run | Result |
 |---|---|---|
-| A rolling upgrade from b4d3e84c works, and can go back until the format rises | Three nodes; one went back once; kills of an old node, of a new one, and as the format rose; then an empty disk | 16,972 accepted, 325 large `STORE`s, 892 searches |
-| The same by zone | Six nodes with 82,000 indexed deliveries; `reindex` in the mixed cluster; a kill | Nothing was copied before format 12. Afterwards the old build's segments were |
+| A rolling upgrade from b4d3e84c works, and can go back until the format rises | Three nodes; one went back once; kills of an old node, of a new one, and as the format rose; then an empty disk | Three runs, the last at b611fc3a: 39,401 accepted, 586 large `STORE`s, 1,593 searches |
+| The same by zone | Six nodes with 82,000 indexed deliveries; `reindex` in the mixed cluster; a kill | Nothing was copied before format 12. Afterwards the old build's segments were. Three nodes repeated it at b611fc3a |
 | A bulk `STORE` equals single ones, also for QRESYNC | 20 kills, pauses and network cuts; a third of the caching clients' changes were large | 573 large `STORE`s by the model's writers; 1,424 caches agreed |
 | Outdated records are never visible | After bulk changes: backup and restore of a mailbox, export, an incremental import, a reused keyword bit, `RENAME` of `INBOX`, `MOVE`, retention | Equal flags. The import changed only messages that no client had changed |
 | A download is exact, omits expunged messages, and a slow one delays nobody | 40 clients of 800 messages stalled for 25 s, while half of the messages were expunged | Another download took 20 ms. Five connections closed within a literal, and one with c5814c27; an expunge there is a documented cause |
@@ -48,6 +48,11 @@ Inputs of a merge stay until the next commit, which can take a minute; that prob
 
 - A copy has one segment per partition. Where messages go to many partitions and have many rare words, each segment repeats those words: 29 MB instead of 20, until they merge.
 - While the only holder is down, the bodies are read for both other members, and nothing removes the third copy. A restart of 7 s during a rebuild caused 163,000 such reads of recent mail.
+
+## Tests changed since c5814c27
+
+None became weaker. The seed of the deleted `FailingSeedTest` has a deterministic successor in `ErasureAfterDamageTest`. Two checks became narrower with the product:
+random seeds with an archive now always evict, which leaves `archive.keep_copies` to `ArchiveTest` and `ArchiveCommandTest`, and the count of requests for a cached read omits those for the owner's marker.
 
 ## Not run
 
