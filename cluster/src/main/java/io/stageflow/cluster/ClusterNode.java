@@ -19,6 +19,7 @@ import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.membership.proto.StorageReport;
 import io.stageflow.cluster.membership.proto.StorageRequest;
+import io.stageflow.cluster.partition.ChangeFeedClient;
 import io.stageflow.cluster.partition.FailedItemClient;
 import io.stageflow.cluster.partition.KeyWatchers;
 import io.stageflow.cluster.partition.KeyedStateMachine;
@@ -38,6 +39,7 @@ import io.stageflow.cluster.topology.PartitionActivator;
 import io.stageflow.cluster.topology.StopCheck;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.ChangeFeed;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.DeferredClient;
 import io.stageflow.core.graph.Graph;
@@ -80,6 +82,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     private final LostItemFinder lostItemFinder;
     private final FailedItemClient failedItemClient;
     private final VersionActivator versionActivator;
+    private final ChangeFeedClient changeFeed;
     private final SplitDriver splitDriver;
     private final ClusterAdministration administration;
     private final SharedState sharedState;
@@ -122,6 +125,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         lostItemFinder = new LostItemFinder(environment, rpc, groups, log, outputs);
         failedItemClient = new FailedItemClient(environment, membership, groups);
         versionActivator = new VersionActivator(environment, rpc, membership, groups, stateMachine);
+        changeFeed = new ChangeFeedClient(environment, membership, groups, stateMachine);
         sharedState = new SharedState(environment.getEventLoop(), membership);
         storeMonitor = new StoreMonitor(environment);
         stopCheck = new StopCheck(environment, rpc, membership, this::verifyStorage);
@@ -180,7 +184,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         storeMonitor.start();
         executor.start(deferredRunner);
         new ReleaseOutbox(environment, groups, log, deferredRunner::findReleasableSequence).start();
-        versionActivator.start();
+        versionActivator.start(changeFeed::expireChanges);
         splitDriver.start();
         log.startCopySweeps(keyedClient::releaseIfUnapplied);
         administration.start();
@@ -425,6 +429,11 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     @Override
     public KeyedClient getKeyedClient(String stageName) {
         return new PartitionClient(keyedClient, graph.getKeyedVertex(stageName).name());
+    }
+
+    @Override
+    public ChangeFeed getChangeFeed() {
+        return changeFeed;
     }
 
     @Override

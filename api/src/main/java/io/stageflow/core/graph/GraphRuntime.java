@@ -20,6 +20,11 @@ public interface GraphRuntime<I> {
 
     BodyReader getBodyReader();
 
+    /** Returns the feed that all keyed stages share. */
+    default ChangeFeed getChangeFeed() {
+        throw new UnsupportedOperationException("this runtime has no change feed");
+    }
+
     DeferredClient getDeferredClient(String stageName);
 
     /**

@@ -33,6 +33,17 @@ public interface KeyedState extends KeyedView, KeyValueTransaction {
         throw new UnsupportedOperationException("this state belongs to no graph");
     }
 
+    /** Whether the {@link ChangeFeed} is started. The same on all replicas, and free of cost. */
+    default boolean isRecordingChanges() {
+        return false;
+    }
+
+    /**
+     * Adds {@code change} to the {@link ChangeFeed} if that is started, atomically with the writes of this call. It may
+     * have the size of an item.
+     */
+    default void recordChange(byte[] change) {}
+
     /** Sets or clears a {@linkplain #hasMark mark} of this key. */
     default void setMark(String mark, boolean isSet) {
         throw new UnsupportedOperationException("this state belongs to no graph");

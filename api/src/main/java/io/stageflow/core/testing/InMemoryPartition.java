@@ -1,6 +1,7 @@
 package io.stageflow.core.testing;
 
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.ChangeFeed;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyedClient;
@@ -47,6 +48,8 @@ public final class InMemoryPartition<T> implements KeyedClient {
     private final List<EmittedItem> emittedItems = new ArrayList<>();
     private final List<KeyedOutput> outputs = new ArrayList<>();
     private final List<Release> releases = new ArrayList<>();
+    private final List<ChangeFeed.Change> changes = new ArrayList<>();
+    private volatile boolean isRecordingChanges;
     private volatile boolean isAvailable = true;
     private volatile long lossGeneration;
     private volatile long lossNumber;
@@ -98,6 +101,17 @@ public final class InMemoryPartition<T> implements KeyedClient {
     public int getFailedCallCount() {
         synchronized (runtime) {
             return failedCallCount;
+        }
+    }
+
+    /** Sets the value that {@link KeyedState#isRecordingChanges} returns, which is false at first. */
+    public void setRecordingChanges(boolean isRecordingChanges) {
+        this.isRecordingChanges = isRecordingChanges;
+    }
+
+    public List<ChangeFeed.Change> listChanges() {
+        synchronized (runtime) {
+            return List.copyOf(changes);
         }
     }
 
@@ -220,6 +234,18 @@ public final class InMemoryPartition<T> implements KeyedClient {
         public void emitFeedback(byte[] item, BodyReference body) {
             emittedItems.add(new EmittedItem(key, Graph.checkItemSize(item)));
             runtime.queueFeedback(vertex, key, item, body, resultConsumer);
+        }
+
+        @Override
+        public boolean isRecordingChanges() {
+            return isRecordingChanges;
+        }
+
+        @Override
+        public void recordChange(byte[] change) {
+            if (isRecordingChanges) {
+                changes.add(new ChangeFeed.Change(String.valueOf(changes.size()), key, Graph.checkItemSize(change)));
+            }
         }
 
         @Override

@@ -34,8 +34,11 @@ public final class FormatVersions {
     /** Requests that copy the results of a deferred stage between members. */
     public static final int RESULT_COPIES = 12;
 
+    /** The change feed: its operations, queries and tables. */
+    public static final int CHANGE_FEED = 18;
+
     /** The highest version that this build reads. */
-    public static final int NEWEST = RESULT_COPIES;
+    public static final int NEWEST = CHANGE_FEED;
 
     private FormatVersions() {}
 }

@@ -14,6 +14,7 @@ import io.stageflow.cluster.keyed.proto.CompletedReleases;
 import io.stageflow.cluster.keyed.proto.CopiedEffects;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.DeliveryRecord;
+import io.stageflow.cluster.keyed.proto.FeedSwitch;
 import io.stageflow.cluster.keyed.proto.ItemIds;
 import io.stageflow.cluster.keyed.proto.KeyList;
 import io.stageflow.cluster.keyed.proto.KeyedCommand;
@@ -184,6 +185,13 @@ public final class KeyedStateMachine implements GroupStateMachine {
                 range.containsKey(operation.getCatalogUpdate().getKey())
                         ? CatalogTable.applyUpdate(state, operation.getCatalogUpdate())
                         : MISROUTED;
+            case FEED_SWITCH -> switchFeed(range, state, operation.getFeedSwitch());
+            case FEED_EXPIRY -> {
+                if (!range.isEmpty()) {
+                    ChangeTable.applyExpiry(state, operation.getFeedExpiry());
+                }
+                yield NO_RESULT;
+            }
             case DELIVERIES -> applyBatches(range, state, operation);
             case COMMAND -> applyCommand(range, state, operation);
             case COMPLETED_RELEASES -> removeReleases(state, operation.getCompletedReleases());
@@ -215,6 +223,15 @@ public final class KeyedStateMachine implements GroupStateMachine {
                 yield NO_RESULT;
             }
         };
+    }
+
+    private static byte[] switchFeed(KeyRange range, KeyValueTransaction state, FeedSwitch feedSwitch) {
+        if (feedSwitch.getRangeCount() != range.rangeCount()
+                || StageVersions.isOlder(StageVersions.readRecordedVersion(state), feedSwitch.getMinVersion())) {
+            return NO_RESULT;
+        }
+        ChangeTable.switchFeed(state, feedSwitch.getStartId());
+        return CommandResult.newBuilder().setResult(ByteString.EMPTY).build().toByteArray();
     }
 
     private byte[] applyChunk(KeyRange range, KeyValueTransaction state, SplitChunk chunk) {
@@ -261,6 +278,12 @@ public final class KeyedStateMachine implements GroupStateMachine {
         }
         if (query.hasCatalogWithReleases()) {
             return CatalogTable.readRow(state, query.getKey(), query.getCatalogWithReleases());
+        }
+        if (query.hasFeed() && !range.isEmpty() && getReplayId(state) == 0) {
+            return CommandResult.newBuilder()
+                    .setResult(ChangeTable.readPage(state, query.getFeed()).toByteString())
+                    .build()
+                    .toByteArray();
         }
         if (query.hasSplitChunk()) {
             return SplitChunkReader.readChunk(state, partitioning, query.getSplitChunk())
@@ -320,6 +343,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
         if (getReplayId(state) == 0) {
             writeNumber(
                     state, PartitionLayout.REPLAY_COUNT_KEY, readNumber(state, PartitionLayout.REPLAY_COUNT_KEY) + 1);
+            ChangeTable.recordReplay(state);
         }
         if (hasLostMajority) {
             writeNumber(state, PartitionLayout.CONFIRMED_LOSS_KEY, 1);

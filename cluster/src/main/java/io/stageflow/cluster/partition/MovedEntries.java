@@ -16,12 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says which entries of a partition a split passes to the child. {@code package-info.java} lists the tables. Command
- * results and reported gaps stay with the parent.
+ * results, reported gaps and the changes of the feed stay with the parent.
  */
 final class MovedEntries {
     /** The tables that both halves need. The handover copies them. */
-    static final List<Integer> SHARED_TABLES =
-            List.of(3, 4, 5, 7, 8, 10, 11, 15, 20, 21, 28, 29, 33, 34, 35, 36, 39, 40, (int) MarkTable.BITMAP_TABLE);
+    static final List<Integer> SHARED_TABLES = List.of(
+            3, 4, 5, 7, 8, 10, 11, 15, 20, 21, 28, 29, 33, 34, 35, 36, 39, 40, (int) MarkTable.BITMAP_TABLE, (int)
+                    ChangeTable.STATE_TABLE);
 
     static final byte CHANGE_TABLE = 41;
 

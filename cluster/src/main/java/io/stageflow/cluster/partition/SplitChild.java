@@ -51,6 +51,9 @@ final class SplitChild {
                 (isComplete ? split.setRangeCount(childRange.rangeCount()) : split.setIncoming(progress))
                         .build()
                         .toByteArray());
+        if (isComplete) {
+            ChangeTable.inheritState(state);
+        }
         return isComplete;
     }
 

@@ -8,6 +8,7 @@ import io.stageflow.cluster.graph.proto.PendingItem;
 import io.stageflow.cluster.keyed.proto.GraphVersion;
 import io.stageflow.cluster.keyed.proto.Release;
 import io.stageflow.cluster.keyed.proto.StageVersion;
+import io.stageflow.cluster.keyed.proto.StoredChange;
 import io.stageflow.cluster.keyed.proto.StoredOutput;
 import io.stageflow.cluster.keyed.proto.StoredOutputs;
 import io.stageflow.cluster.membership.FormatVersions;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -129,6 +131,7 @@ final class StageTransaction {
         private final List<StoredOutput> newOutputs = new ArrayList<>(1);
         private final List<ByteString> releasedBodies = new ArrayList<>();
         private final List<Long> deletedSequences = new ArrayList<>();
+        private @Nullable List<StoredChange> changes;
 
         KeyState(OverlayTransaction writes, String key, StageVersion stage) {
             super(writes, key, PartitionLayout.createStatePrefix(version, stage, key), stage::getNumber);
@@ -151,6 +154,25 @@ final class StageTransaction {
                 lastOutputSequence++;
             }
             releasedBodies.forEach(bodyReference -> addRelease(getKey(), bodyReference));
+            if (changes != null) {
+                ChangeTable.addChanges(partition, changes);
+            }
+        }
+
+        @Override
+        public boolean isRecordingChanges() {
+            return version.getRecordsChanges();
+        }
+
+        @Override
+        public void recordChange(byte[] change) {
+            if (isRecordingChanges()) {
+                changes = Objects.requireNonNullElseGet(changes, ArrayList::new);
+                changes.add(StoredChange.newBuilder()
+                        .setKey(getKey())
+                        .setValue(ByteString.copyFrom(Graph.checkItemSize(change)))
+                        .build());
+            }
         }
 
         @Override

@@ -65,9 +65,13 @@ final class StageVersions {
 
     /** Whether this node has a stage, or a version of one, that is not in effect. */
     boolean isOutdated(KeyValueReader state) {
-        GraphVersion version = readVersion(state);
-        return ownVersion.getStagesList().stream()
-                .anyMatch(own -> findStage(version, own.getStageName()).getNumber() < own.getNumber());
+        return isOlder(readVersion(state), ownVersion);
+    }
+
+    /** Whether {@code other} has a stage, or a version of one, that {@code version} lacks. */
+    static boolean isOlder(GraphVersion version, GraphVersion other) {
+        return other.getStagesList().stream()
+                .anyMatch(stage -> findStage(version, stage.getStageName()).getNumber() < stage.getNumber());
     }
 
     /** Whether a stage of this node has a {@link FieldFingerprint}, and the partition has recorded none for it. */
@@ -135,7 +139,11 @@ final class StageVersions {
         }
         state.put(
                 PartitionLayout.STAGE_VERSION_KEY,
-                GraphVersion.newBuilder().addAllStages(stages.values()).build().toByteArray());
+                recorded.toBuilder()
+                        .clearStages()
+                        .addAllStages(stages.values())
+                        .build()
+                        .toByteArray());
     }
 
     /**

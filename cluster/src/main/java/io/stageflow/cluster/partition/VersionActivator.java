@@ -71,7 +71,8 @@ public final class VersionActivator {
                         () -> listPartitions(versions::isOutdated).size());
     }
 
-    public void start() {
+    /** {@code otherMaintenance} shares the timer, so that it does not wake an idle node. */
+    public void start(Runnable otherMaintenance) {
         environment.scheduleMaintenance(POLL_INTERVAL, () -> {
             // Any node queries any partition, and the previous release would misread the replies of a newer stage.
             if (membership.getMap().formatVersion() >= FormatVersions.NEWEST) {
@@ -81,6 +82,7 @@ public final class VersionActivator {
                         GET_VERSION_WITH_FIELDS,
                         versions.ownVersionWithFields);
             }
+            otherMaintenance.run();
         });
     }
 

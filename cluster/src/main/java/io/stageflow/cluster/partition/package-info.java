@@ -45,6 +45,8 @@
  * 40                                  -> last number of a failed item (8)
  * 41 number(8)                        -> EntryChange, for the child of a split
  * 44 pageIndex(1)                     -> 4,096 bytes of the bitmap of marks: see MarkTable
+ * 45                                  -> FeedState
+ * 46 sequence(8)                      -> StoredChange
  * 30                                  -> time of the last Restore (8)
  * }</pre>
  *

@@ -52,6 +52,7 @@ public final class MailApplication implements Application<Envelope> {
     private final List<RetentionRule> retentionRules;
     private final DirectoryConfiguration directoryConfiguration;
     private final FilterConfiguration filters;
+    private final ChangeFeedConfiguration changeFeed;
 
     private final ScoreStage scoreStage;
     private final @Nullable ExternalScanStage scanStage;
@@ -70,6 +71,7 @@ public final class MailApplication implements Application<Envelope> {
                 .orElse('/');
         filters = FilterConfiguration.readSettings(
                 settings, receiver.smtpSettings().hostname(), delimiter);
+        changeFeed = ChangeFeedConfiguration.readSettings(settings, delimiter);
         imapListeners.add(
                 settings.require("imap.listen", value -> createImapSettings(value, false, delimiter, Protocol.IMAP)));
         settings.find("imap.tls_listen", value -> createImapSettings(value, true, delimiter, Protocol.IMAP))
@@ -145,6 +147,7 @@ public final class MailApplication implements Application<Envelope> {
                 services.runtime().getDeferredClient(MailGraph.INDEX_STAGE)::rebuildLocalStore);
         UserDirectory directory = directoryConfiguration.startDirectory(services, registry);
         filters.startServices(services);
+        changeFeed.startServices(services, registry);
         new TraceRoutes(services, directory).addRoutes();
         MailEventLog events = new MailEventLog(getEventDirectory());
         EventRoutes.addRoutes(events, nodeSettings.erasurePeriod(), services.adminServer(), services.operations());

@@ -68,7 +68,7 @@ final class ScannerConfiguration {
                         .orElse(() -> testSignatures));
     }
 
-    private static SocketAddress parseAddress(String value) {
+    static SocketAddress parseAddress(String value) {
         return value.startsWith("/") ? UnixDomainSocketAddress.of(value) : Settings.parseAddress(value);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyDirectory;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.core.testing.InMemoryRuntime;
@@ -19,6 +20,7 @@ import io.stageflow.mail.mime.FallbackVerdict;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FallbackEntry;
 import io.stageflow.mail.proto.FlagSet;
+import io.stageflow.mail.proto.MailboxChange;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.ScannerFindings;
 import io.stageflow.mail.proto.StoredMessage;
@@ -117,6 +119,20 @@ class RescannerTest {
         assertThat(runtime.getKeyedClient().listReleases()).isEmpty();
         client.expungeMessages(INBOX_ID, client.readUids(INBOX_ID), false);
         assertThat(runtime.getKeyedClient().listReleases()).hasSize(1);
+    }
+
+    /** Rspamd would learn from a move. */
+    @Test
+    void changeFeedGetsADeliveryAndAnExpungeInsteadOfAMove() {
+        runtime.getKeyedClient().setRecordingChanges(true);
+        rescanner.runPass();
+
+        assertThat(runtime.getKeyedClient().listChanges().stream()
+                        .filter(change -> change.key().equals(MAILBOXES.getFirst()))
+                        .map(change -> Codec.<MailboxChange>decodeTrusted(MailboxChange::parseFrom, change.value()))
+                        .map(change ->
+                                change.getKind() + " " + change.getMessages().getFolderName()))
+                .containsExactly("DELIVERY INBOX", "EXPUNGE Junk");
     }
 
     @Test

@@ -174,11 +174,21 @@ final class ProductionCluster implements AutoCloseable {
     }
 
     HttpResponse<String> fetchPath(String path, String token) throws IOException, InterruptedException {
+        return sendRequest("GET", path, token);
+    }
+
+    HttpResponse<String> postPath(String path, String token) throws IOException, InterruptedException {
+        return sendRequest("POST", path, token);
+    }
+
+    private HttpResponse<String> sendRequest(String method, String path, String token)
+            throws IOException, InterruptedException {
         try (HttpClient client = HttpClient.newBuilder()
                 .sslContext(NodeCredentials.createClientContext(directory.resolve("authority")))
                 .build()) {
             return client.send(
                     HttpRequest.newBuilder(getUrl(0).resolve(path))
+                            .method(method, HttpRequest.BodyPublishers.noBody())
                             .header("Authorization", "Bearer " + token)
                             .build(),
                     HttpResponse.BodyHandlers.ofString());

@@ -235,15 +235,6 @@ class RspamdPolicyTest {
                 milter_headers { use = ["authentication-results"]; skip_local = false; }
                 worker "normal" { bind_socket = "127.0.0.1:%2$d"; count = 1; }
                 """.formatted(directory, port, dnsPort));
-        Process process = new ProcessBuilder(
-                        "rspamd", "--no-fork", "--insecure", "-c", configuration.toString(), "--var=DBDIR=" + directory)
-                .redirectErrorStream(true)
-                .redirectOutput(directory.resolve("rspamd.log").toFile())
-                .start();
-        return () -> {
-            List<ProcessHandle> workers = process.descendants().toList();
-            process.destroyForcibly().waitFor();
-            workers.forEach(ProcessHandle::destroyForcibly);
-        };
+        return RspamdProcess.start(configuration);
     }
 }

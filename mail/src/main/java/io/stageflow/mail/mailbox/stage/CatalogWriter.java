@@ -77,10 +77,7 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
             if (command.getDeletedFolderId() != folder.getFolderId()) {
                 throw new MailboxException(NO_SUCH_FOLDER);
             }
-            MessageCopies copies = new MessageCopies(state);
-            writer.messageTable
-                    .readBatch(command.getUidsList())
-                    .forEach(message -> copies.expungeMessage(writer, message));
+            new MessageCopies(state).expungeMessages(writer, writer.messageTable.readBatch(command.getUidsList()));
             writer.folder.setDeletionBatchCount(writer.folder.getDeletionBatchCount() + 1);
             writer.saveFolder();
             if (writer.folder.getMessageCount() > 0) {

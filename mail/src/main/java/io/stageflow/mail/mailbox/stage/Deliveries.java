@@ -66,6 +66,7 @@ final class Deliveries {
         state.put(
                 MailboxLayout.DELIVERY.createKey(folder.getFolderId(), message.getSequence()),
                 message.setReplayCount(state.getReplayCount()).build().toByteArray());
+        MailboxChanges.recordDelivery(state, folder.getFolderId(), message);
         if (isCheckpoint(message, folder.equals(Folders.INBOX) ? INBOX_CHECKPOINT_INTERVAL : CHECKPOINT_INTERVAL)) {
             countDeliveries(state, folder.getFolderId());
         }

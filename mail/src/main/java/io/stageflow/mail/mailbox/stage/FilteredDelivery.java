@@ -73,7 +73,7 @@ record FilteredDelivery(KeyedState state, Delivery delivery, BodyReference body)
         storesByFolderId.forEach((folderId, store) -> {
             FolderWriter writer = FolderWriter.openFolder(
                     state, folderId, MailboxReply.Status.NO_SUCH_TARGET, message.getReceivedEpochSeconds());
-            writer.addMessage(message.toBuilder()
+            writer.deliverMessage(message.toBuilder()
                     .setFlagMask(store.getFlagMask())
                     .setKeywordMask(writer.defineFittingKeywords(store.getKeywordsList()))
                     .build());

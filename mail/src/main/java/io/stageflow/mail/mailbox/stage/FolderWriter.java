@@ -102,6 +102,12 @@ final class FolderWriter extends FolderReader {
         return putAtNextUid(message);
     }
 
+    /** Adds a message that the server has put into this folder. */
+    void deliverMessage(StoredMessage message) {
+        addMessage(message);
+        MailboxChanges.recordDelivery(state, folderId, message);
+    }
+
     /** Adds a message that has a {@link MailboxLayout#DELIVERY} entry. */
     void countDelivery(StoredMessage message) {
         prepareLocalUid();

@@ -184,14 +184,13 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             case COPY_TO_FOLDER_ID, MOVE_TO_FOLDER_ID ->
                 new MessageCopies(state).transferMessages(writer, messages, command, reply);
             case EXPUNGE_IF_DELETED -> {
+                List<StoredMessage> expunged = messages.stream()
+                        .filter(message -> !command.getExpungeIfDeleted() || SystemFlag.DELETED.isSetOn(message))
+                        .toList();
+                new MessageCopies(state).expungeMessages(writer, expunged);
                 SequenceSet sourceUids = new SequenceSet();
-                for (StoredMessage message : messages) {
-                    if (!command.getExpungeIfDeleted() || SystemFlag.DELETED.isSetOn(message)) {
-                        new MessageCopies(state).expungeMessage(writer, message);
-                        if (command.getIsFromImport()) {
-                            sourceUids.add(message.getSourceUid());
-                        }
-                    }
+                if (command.getIsFromImport()) {
+                    expunged.forEach(message -> sourceUids.add(message.getSourceUid()));
                 }
                 AbsentSourceUids.addUids(state, command.getFolderId(), sourceUids);
             }
@@ -248,7 +247,10 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             FolderWriter writer = FolderWriter.openFolder(
                     state, command.getFolderId(), MailboxReply.Status.NO_SUCH_TARGET, command.getEpochSeconds());
             if (command.hasAppend()) {
-                reply.addNewUids(writer.appendMessage(command.getAppend()));
+                long uid = writer.appendMessage(command.getAppend());
+                reply.addNewUids(uid);
+                MailboxChanges.recordAppend(
+                        state, writer, uid, command.getAppend().getMessage());
             } else {
                 new FolderImporter(state, writer).applyBatch(command, isReplayed, reply);
             }

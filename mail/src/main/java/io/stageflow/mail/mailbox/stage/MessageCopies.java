@@ -5,6 +5,7 @@ import io.stageflow.core.graph.KeyedState;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.StoredMessages;
+import io.stageflow.mail.proto.MailboxChange;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
@@ -45,6 +46,13 @@ record MessageCopies(KeyedState state) {
             target.saveFolder();
         }
         messages.forEach(isMove ? source::removeMessage : message -> changeCopyCount(message, 1));
+        MailboxChanges.recordTransfer(
+                state,
+                createChange(isMove).setIsFromImport(command.getIsFromImport()),
+                source,
+                messages,
+                target,
+                reply.getNewUidsList());
     }
 
     /**
@@ -60,7 +68,12 @@ record MessageCopies(KeyedState state) {
             newUids.add(target.addMessage(createCopy(message, keywordMask).build()));
         }
         messages.forEach(isMove ? source::removeMessage : message -> changeCopyCount(message, 1));
+        MailboxChanges.recordTransfer(state, createChange(isMove), source, messages, target, newUids);
         return newUids;
+    }
+
+    private static MailboxChange.Builder createChange(boolean isMove) {
+        return MailboxChange.newBuilder().setKind(isMove ? MailboxChange.Kind.MOVE : MailboxChange.Kind.COPY);
     }
 
     private static StoredMessage.Builder createCopy(StoredMessage message, long keywordMask) {
@@ -94,7 +107,7 @@ record MessageCopies(KeyedState state) {
             pendingCopies.removeCopy(abort.getCopyId());
         } else {
             List<Long> batch = pendingCopies.takeAbortedBatch(abort.getCopyId(), reply);
-            target.messageTable.readBatch(batch).forEach(message -> expungeMessage(target, message));
+            expungeMessages(target, target.messageTable.readBatch(batch));
         }
     }
 
@@ -102,9 +115,13 @@ record MessageCopies(KeyedState state) {
         return MailboxLayout.COPIES.createKey(0, message.getSequence());
     }
 
-    void expungeMessage(FolderWriter writer, StoredMessage message) {
-        writer.removeMessage(message);
-        changeCopyCount(message, -1);
+    void expungeMessages(FolderWriter writer, List<StoredMessage> messages) {
+        for (StoredMessage message : messages) {
+            writer.removeMessage(message);
+            changeCopyCount(message, -1);
+        }
+        MailboxChanges.recordExpunge(
+                state, writer, messages.stream().map(StoredMessage::getUid).toList());
     }
 
     boolean hasOtherCopy(StoredMessage message) {

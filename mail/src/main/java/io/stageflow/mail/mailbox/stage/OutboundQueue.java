@@ -80,7 +80,7 @@ record OutboundQueue(KeyedState state, long epochSeconds) {
         if (isRefused && message.getRefusalFolderId() != 0) {
             FolderWriter writer = FolderWriter.openFolder(
                     state, message.getRefusalFolderId(), MailboxReply.Status.NO_SUCH_TARGET, epochSeconds);
-            writer.addMessage(decodeStoredMessage(message));
+            writer.deliverMessage(decodeStoredMessage(message));
             writer.saveFolder();
         } else if (!message.getStoredMessage().isEmpty()) {
             new MessageCopies(state).changeCopyCount(decodeStoredMessage(message), -1);

@@ -42,12 +42,13 @@ final class VerdictReplacement {
                         state, createDelivery(message, verdict), StoredMessages.getBodyReference(message));
             } else {
                 FolderWriter target = verdict.getIsJunk() ? junk : junk.openTarget(Folders.INBOX.getFolderId());
-                target.addMessage(emitReplacement(state, message, verdict));
+                target.deliverMessage(emitReplacement(state, message, verdict));
                 if (!verdict.getIsJunk()) {
                     target.saveFolder();
                 }
             }
             junk.removeMessage(message);
+            MailboxChanges.recordExpunge(state, junk, List.of(message.getUid()));
             copies.retractOutput(message);
         }
     }

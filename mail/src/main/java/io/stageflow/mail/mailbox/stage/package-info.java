@@ -24,6 +24,7 @@
  * {@code VerdictReplacement}), and deletes a registry note that becomes empty.
  *
  * <p>Version 4 also stores Sieve scripts ({@code ScriptStore}), passes the deliveries of their mailboxes through the
- * filter stage ({@code FilterQueue}), and queues mail for the smarthost ({@code OutboundQueue}).
+ * filter stage ({@code FilterQueue}), and queues mail for the smarthost ({@code OutboundQueue}). While the change feed
+ * is started, it records changes ({@code MailboxChanges}).
  */
 package io.stageflow.mail.mailbox.stage;
