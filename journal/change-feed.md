@@ -64,3 +64,4 @@ An unreachable Rspamd or a wrong password stops the learner at its cursor. Other
 
 `ChangeFeedFaultTest` rebuilds the UIDs of INBOX and Junk from the feed alone, under faults and a split, for an active consumer and one that starts at the end.
 `ChangeFeedTest` has a backlog across two splits, expiry, and a loss of changes that were already read.
+The first passed 12 seeds. The second fails if a cursor enters a child early, and if it ignores the generation.

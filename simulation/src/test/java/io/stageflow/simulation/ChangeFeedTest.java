@@ -10,6 +10,7 @@ import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
+import io.stageflow.core.graph.UnavailableException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,10 +29,27 @@ class ChangeFeedTest {
             IntStream.range(0, 40).mapToObj(index -> "key" + index).toList();
 
     private GraphSimulation<byte[]> cluster;
+    private int stageVersion = 1;
     private final Map<String, Integer> countsByKey = new HashMap<>();
 
     /** Records the new count, padded to the size of the command. It throws afterwards if the command is empty. */
     private static final class CountingStage implements KeyedStage<byte[]> {
+        private int version;
+
+        CountingStage(int version) {
+            this.version = version;
+        }
+
+        @Override
+        public int getVersion() {
+            return version;
+        }
+
+        @Override
+        public int getOldestVersion() {
+            return 1;
+        }
+
         @Override
         public void applyItem(KeyedState state, byte[] item, BodyReference body) {}
 
@@ -108,6 +126,31 @@ class ChangeFeedTest {
         consumer.readToEnd();
         consumer.assertCountsFrom(4);
         assertThat(consumer.gaps).containsExactly(Gap.INVALIDATED);
+    }
+
+    @Test
+    void startWaitsForTheStageVersionAndSurvivesTheNextOne() {
+        startCluster(3);
+        stageVersion = 2;
+        restartNode(0);
+        assertThatThrownBy(this::startFeed).hasRootCauseInstanceOf(UnavailableException.class);
+        List.of(1, 2).forEach(this::restartNode);
+        startFeed();
+        FeedConsumer consumer = new FeedConsumer();
+
+        stageVersion = 3;
+        List.of(0, 1, 2).forEach(this::restartNode);
+        countAllKeys(1);
+        consumer.readToEnd();
+        consumer.assertCountsFrom(1);
+        assertThat(consumer.gaps).isEmpty();
+    }
+
+    private void restartNode(int nodeId) {
+        cluster.getMachines().getMachine(nodeId).cutPower();
+        cluster.getMachines().getMachine(nodeId).start();
+        cluster.waitUntilIdle();
+        cluster.getSimulation().advanceTime(Duration.ofSeconds(5));
     }
 
     @Test
@@ -232,7 +275,7 @@ class ChangeFeedTest {
                 1,
                 nodeCount,
                 _ -> Graph.fromSource("receive", Codec.<byte[]>of(bytes -> bytes, bytes -> bytes))
-                        .addKeyedStage("count", new CountingStage()));
+                        .addKeyedStage("count", new CountingStage(stageVersion)));
     }
 
     private void startFeed() {
