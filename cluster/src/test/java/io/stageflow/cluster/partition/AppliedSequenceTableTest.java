@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.membership.FormatVersions;
-import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.OverlayTransaction;
 import io.stageflow.core.util.SequenceSet;
 import java.util.ArrayList;
@@ -12,21 +11,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class AppliedSequenceTableTest {
     private static final int[] NODE_IDS = {0, 1, 127, 128, 300, 60_000};
 
-    private final OverlayTransaction store = new OverlayTransaction(new KeyValueReader() {
-        @Override
-        public byte @Nullable [] get(byte[] entryKey) {
-            return null;
-        }
-
-        @Override
-        public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {}
-    });
+    private final OverlayTransaction store = new OverlayTransaction(new EmptyState());
 
     /** Operations of both formats alternate, some are discarded, and each writer has several streams. */
     @Test

@@ -9,29 +9,19 @@ import io.stageflow.cluster.keyed.proto.FeedPosition;
 import io.stageflow.cluster.keyed.proto.FeedQuery;
 import io.stageflow.cluster.keyed.proto.StoredChange;
 import io.stageflow.core.graph.ChangeFeed;
-import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyValueTransaction;
 import io.stageflow.core.graph.OverlayTransaction;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The bounds of what a partition stores for the change feed, and of a cursor. */
 class ChangeTableTest {
     private static final long RETENTION_SECONDS = 100;
 
-    private final KeyValueTransaction partition = new OverlayTransaction(new KeyValueReader() {
-        @Override
-        public byte @Nullable [] get(byte[] entryKey) {
-            return null;
-        }
-
-        @Override
-        public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {}
-    });
+    private final KeyValueTransaction partition = new OverlayTransaction(new EmptyState());
 
     @Test
     void feedThatWasNeverStartedWritesNothing() {

@@ -7,23 +7,13 @@ import io.stageflow.cluster.keyed.proto.StageVersion;
 import io.stageflow.cluster.keyed.proto.StoredOutput;
 import io.stageflow.cluster.raft.GroupTransaction;
 import io.stageflow.core.graph.BodyReference;
-import io.stageflow.core.graph.KeyValueReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class MovedOutputsTest {
-    private final GroupTransaction state = new GroupTransaction(new KeyValueReader() {
-        @Override
-        public byte @Nullable [] get(byte[] entryKey) {
-            return null;
-        }
-
-        @Override
-        public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {}
-    });
+    private final GroupTransaction state = new GroupTransaction(new EmptyState());
 
     @Test
     void parentKeepsTheRetractionOfADeletedOutputAndRetractsTheOthers() {
