@@ -96,3 +96,33 @@ The search for retractions took 0.4-0.6% of an overloaded node, and now waits fo
 |---|---|
 | Pausing merges under overload | They run at nice 10, and none ran in the profiled minutes of overload |
 | Omitting the file checksum before a merge, because pages have their own | 0.9% of a node during a drain |
+
+## Ten times the peak for an hour (KB8)
+
+`bench storm --nodes 3 --pin --cgroup DIR --node-cores 0.17 --heap-mib 1024 --warm-up 3m --duration 60m --check-one-in 197`, once, shortly after a727b2a7, with a fifth of the JIT's tier 4 thresholds.
+The data was on tmpfs, and reached about 48 GB. A `surge` on 0.2 cores was stopped before its overload, because it seemed to need over 90 GB. The host was busy, and the processes moved to other CPUs every few minutes.
+
+**The run was valid, and failed.** The peaks were 425 and 447 a second.
+
+| | Result | Limit |
+|---|---|---|
+| Goodput of the hour | 560/s, 128% of peak | |
+| The worst 60 s | **96/s, 22%** | 80% |
+| Whole minutes below 80% | 11 of 60 | |
+| IMAP p99 | **975 ms** | 500 ms |
+| Oldest undelivered message; delivery p99 | 8.5 s; 3.1 s | 30 s |
+| Good history accepted at once; legitimate mail by its second attempt | 93.8%; 99.7% | |
+| Index complete after the storm | 9 s | 5 minutes |
+| Unanswered attempts; violations in 14,079 deliveries | 0; 0 | |
+
+The cap of the index played no part, because nearly all mail had a summary and the backlog ended at 5,218 items. **Goodput followed the host.** Steal time on the nodes' CPU was logged from minute 17:
+
+| Steal | Goodput of those minutes, per second |
+|---|---|
+| Up to 2% | 593 to 964 |
+| 3% to 9% | 352 to 831 |
+| 10% to 36% | 166 to 493 |
+
+The worst minute was the 14th, shortly before a sample showed 30% of steal. That does not clear the product: in minutes 52 to 58, merges and compactions also took 8 to 31 of a node's 170 ms/s, and legitimate mail alone nearly fills such a node.
+One sample reported an unindexed item of 1,956 s. Separate samples every 2 s saw one age of 138 s, and none other above 45 s. Both probably followed a change of leader, which is not confirmed.
+The row needs a repetition on a quiet host, with larger nodes and as a `surge`.

@@ -200,7 +200,7 @@ a partner can become suspected in between. The first selection is now the fallba
 
 ### The storm's loss is the index, and it is all spam
 
-Three nodes of 0.33 cores, side by side on an EPYC machine, storms of 60 s, one run each. All are invalid, with second peaks 20-45% above the first.
+Three nodes of 0.33 cores, side by side on an EPYC machine, storms of 60 s, one run each. All are invalid, with second peaks 22-57% above the first.
 
 | Pair | Build | Goodput | Spam among it | Indexed per message | Good history accepted at once |
 |---|---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Two valid runs had [failed](irreplaceable-work-first.md#stragglers-fails-and-summaries-are-not-shown-to-be-the-cause): 62-73% of peak on five nodes, and 85-98% on 16.
+Two runs had [missed](irreplaceable-work-first.md#stragglers-fails-and-summaries-are-not-shown-to-be-the-cause): 62-73% of peak on five nodes in an invalid one, and 85-98% on 16 in a valid one.
 The candidates were idle CPU, a higher cost per message, and the slow node's part of the load.
 
 ## What the verdict allows
@@ -47,7 +47,7 @@ The first peak is too low in these runs, so the control is the better reference.
 | RocksDB compaction, of 400 ms/s | 13-25 in the long pause of every five-node run, and under 10 at the peaks |
 
 The compaction alone is worth 6-12% of the count in that phase. It is probably the first one of level 0, which nodes that started together reach together; whether the pause advances it is not established.
-**The 62-73% did not recur.** That run had more than twice today's rate per core, on a disk. If bytes had been its limit, refusing spam would have freed nothing, which fits its 28% of spam. That is a guess.
+**The 62-73% did not recur.** That run was on a disk. If bytes had been its limit, refusing spam would have freed nothing, which fits its 28% of spam. That is a guess.
 
 ## Designs that were not built
 
@@ -63,7 +63,7 @@ The compaction alone is worth 6-12% of the count in that phase. It is probably t
 | Cause | Evidence | Attempt |
 |---|---|---|
 | Small nodes compile for ten minutes | Compilers took 7-12% of most first peaks, and 3-6% of the second | A fifth of the tier 4 thresholds: 5% on five nodes, still 9-11% on smaller ones. Not adopted |
-| A virtual machine pays for the first use of each page | The log's write thread on tmpfs took 35 ms/s in the first peak, and 12 in the second | Filling and freeing all memory first: 11 ms/s in the first peak. The peaks of a 16-node bad day then differed by 12% instead of 38% |
-| Neighbours end, and the host's load changes | The CPUs waited for the host for 1% to 19% of their time | Busy loops in place of finished clusters, but that run had the noisiest host |
+| A virtual machine pays for the first use of each page | The log's write thread on tmpfs took 35 ms/s in the first peak, and 12 in the second | Filling and freeing all memory first: 11 ms/s in the first peak. The peaks of a 16-node bad day then differed by 12% instead of 38%, though on larger nodes |
+| Neighbours end, and the host's load changes | The CPUs waited for the host for 1% to 24% of their running time | Busy loops in place of finished clusters, but that run had the noisiest host |
 
 A valid run of such small nodes needs a quiet machine of its own and a warm-up of five minutes or more. Judging the phases against a control beside them, instead of two peaks ten minutes apart, would need less. The verdict is unchanged.
