@@ -108,7 +108,7 @@ The data was on tmpfs, and reached about 48 GB. A `surge` on 0.2 cores was stopp
 |---|---|---|
 | Goodput of the hour | 560/s, 128% of peak | |
 | The worst 60 s | **96/s, 22%** | 80% |
-| Whole minutes below 80% | 11 of 60 | |
+| Whole minutes below 80% | 12 of 60 | |
 | IMAP p99 | **975 ms** | 500 ms |
 | Oldest undelivered message; delivery p99 | 8.5 s; 3.1 s | 30 s |
 | Good history accepted at once; legitimate mail by its second attempt | 93.8%; 99.7% | |
@@ -121,7 +121,7 @@ The cap of the index played no part, because nearly all mail had a summary and t
 |---|---|
 | Up to 2% | 593 to 964 |
 | 3% to 9% | 352 to 831 |
-| 10% to 36% | 166 to 493 |
+| 10% to 36% | 166 to 479 |
 
 The worst minute was the 14th, shortly before a sample showed 30% of steal. That does not clear the product: in minutes 52 to 58, merges and compactions also took 8 to 31 of a node's 170 ms/s, and legitimate mail alone nearly fills such a node.
 One sample reported an unindexed item of 1,956 s. Separate samples every 2 s saw one age of 138 s, and none other above 45 s. Both probably followed a change of leader, which is not confirmed.
