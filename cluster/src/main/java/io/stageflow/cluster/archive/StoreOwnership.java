@@ -91,7 +91,8 @@ final class StoreOwnership {
     /** Throws unless this node may change the store now. */
     void requireOwnership() {
         if (!permit.isGranted()) {
-            throw new UnavailableException("this node has no permit to change the store; see `archive status`");
+            throw new UnavailableException(
+                    "awaiting the permit to change the store, from another node or from `archive resume`");
         }
         if (!hasCurrentMarker
                 || getNanoTime() - lastCheckNanos > VALID_INTERVAL_COUNT * interval.toNanos()

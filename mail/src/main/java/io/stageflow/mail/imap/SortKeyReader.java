@@ -1,7 +1,6 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.core.graph.BodyReader;
-import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.mailbox.FolderUids;
@@ -49,7 +48,7 @@ final class SortKeyReader {
     private final SelectedFolder folder;
     private final FetchCache cache;
     private final boolean needsHeaders;
-    private boolean hasUnreadableBody;
+    private boolean hasLostBody;
 
     SortKeyReader(
             BodyReader bodyReader,
@@ -122,7 +121,7 @@ final class SortKeyReader {
         if (missingRows.isEmpty()) {
             return blocks;
         }
-        hasUnreadableBody = false;
+        hasLostBody = false;
         SequenceSet missingUids = new SequenceSet();
         missingRows.stream().forEach(row -> missingUids.add(firstUid + row));
         Map<SortKey, Map<Long, byte[]>> valuesByKey = new EnumMap<>(SortKey.class);
@@ -133,7 +132,7 @@ final class SortKeyReader {
         valuesByKey.forEach((key, valuesByUid) -> {
             Block block = extendBlock(key, blocks.getOrDefault(key, Block.EMPTY), firstUid, valuesByUid);
             blocks.put(key, block);
-            if (!hasUnreadableBody) {
+            if (!hasLostBody) {
                 cache.sortKeys.put(createId(key, firstUid), block);
             }
         });
@@ -191,15 +190,18 @@ final class SortKeyReader {
         connection.reserveContentMemory(SessionMemory.MIN_CONTENT_BYTES);
     }
 
-    /** One message without content must not make its folder impossible to list. */
+    /**
+     * A lost message must not make its folder impossible to list. An unreadable one may return, so it fails the
+     * command.
+     */
     private byte[] readHeader(MessageContent content) throws IOException {
         try {
             return content.readHeaderBytes();
         } catch (CompletionException | UnavailableException failure) {
-            if (!BodyUnreadableException.isUnreadableOrLost(failure)) {
+            if (!UnavailableException.isPermanentLoss(failure)) {
                 throw failure;
             }
-            hasUnreadableBody = true;
+            hasLostBody = true;
             return new byte[0];
         }
     }

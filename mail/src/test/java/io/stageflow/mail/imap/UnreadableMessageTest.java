@@ -32,6 +32,18 @@ class UnreadableMessageTest {
     }
 
     @Test
+    void sortGivesATemporaryErrorInsteadOfAWrongOrder() throws Exception {
+        // The mailbox keeps no excerpt of such a header.
+        fixture.deliverMessage("Subject: z\n" + "To: recipient@example.test\n".repeat(1000) + "\nd");
+        fixture.deliverMessage("Subject: y\n\ne");
+        fixture.runtime.setReadFailure(3, new BodyUnreadableException("read error"));
+
+        assertThat(fixture.selectInbox().tryCommand("SORT (SUBJECT) UTF-8 4:5"))
+                .contains("tag NO [UNAVAILABLE]")
+                .doesNotContain("* SORT");
+    }
+
+    @Test
     void exportWritesTheOtherMessagesAndReportsNoLoss(@TempDir Path maildir) {
         MaildirExporter exporter =
                 new MaildirExporter(fixture.runtime, ImapFixture.USER, /* deletesObsoleteFiles= */ false, () -> true);
