@@ -89,8 +89,8 @@ public final class Archive implements RecordArchive {
                 environment.createLowPriorityExecutor("archive"));
         permit = new WritePermit(environment, rpc, membership);
         ownership = new StoreOwnership(context, membership, mapGroup, permit, Archiver.computeRoundInterval(context));
-        archiver = new Archiver(context, membership, log, ownership);
         reader = new ArchiveReader(context, ownership);
+        archiver = new Archiver(context, membership, log, ownership, reader);
     }
 
     static void requireFormat(ClusterMap map) {

@@ -83,9 +83,13 @@ final class ArchiveReader {
     private int outstandingCount;
     private long readCount;
     private long damagedCount;
+    private final Duration maxFailureAge;
+    private @Nullable IOException lastFailure;
+    private long lastFailureNanos;
 
     ArchiveReader(ArchiveContext context, StoreOwnership ownership) {
         this.ownership = ownership;
+        maxFailureAge = Archiver.computeRoundInterval(context).multipliedBy(2);
         environment = context.environment();
         catalog = context.catalog();
         objects = context.objects();
@@ -98,6 +102,22 @@ final class ArchiveReader {
         metrics.registerCounter("archive_reads", "Records that were read from the archive", () -> (double) readCount);
         metrics.registerCounter(
                 "archive_damaged_reads", "Reads that found a missing or damaged object", () -> (double) damagedCount);
+    }
+
+    /**
+     * Returns a recent failure of the store. Reads have shorter timeouts than the background work, and need other
+     * objects.
+     */
+    Optional<IOException> findFailure() {
+        return Optional.ofNullable(lastFailure)
+                .filter(_ -> environment.getEventLoop().getNanoTime() - lastFailureNanos <= maxFailureAge.toNanos());
+    }
+
+    private UnavailableException recordFailure(MessageId messageId, IOException cause) {
+        lastFailure = cause;
+        lastFailureNanos = environment.getEventLoop().getNanoTime();
+        return new UnavailableException(
+                "the archive cannot return messageId=" + messageId + ": " + Archiver.describeFailure(cause));
     }
 
     /** See {@link RecordArchive#readRecord}. */
@@ -114,8 +134,7 @@ final class ArchiveReader {
                         : CompletableFuture.completedFuture(result))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         Futures.unwrapFailure(failure) instanceof IOException cause
-                                ? new UnavailableException("the archive cannot return messageId=" + messageId + ": "
-                                        + Archiver.describeFailure(cause))
+                                ? recordFailure(messageId, cause)
                                 : failure))
                 .whenComplete((_, _) -> outstandingCount--);
     }

@@ -41,17 +41,24 @@ final class Archiver {
     private final Membership membership;
     private final ReplicatedLog log;
     private final StoreOwnership ownership;
+    private final ArchiveReader reader;
     private final Map<Integer, WriterArchiver> writers = new TreeMap<>();
     private @Nullable IOException storeFailure;
     private String pauseReason = "";
     private long archivedCount;
 
-    Archiver(ArchiveContext context, Membership membership, ReplicatedLog log, StoreOwnership ownership) {
+    Archiver(
+            ArchiveContext context,
+            Membership membership,
+            ReplicatedLog log,
+            StoreOwnership ownership,
+            ArchiveReader reader) {
         this.context = context;
         this.environment = context.environment();
         this.membership = membership;
         this.log = log;
         this.ownership = ownership;
+        this.reader = reader;
         Metrics metrics = environment.getMetrics();
         metrics.registerCounter("archive_records", "Records that this node archived", () -> (double) archivedCount);
         metrics.registerGauge(
@@ -116,7 +123,9 @@ final class Archiver {
     }
 
     private Stream<IOException> streamFailures() {
-        return Stream.concat(ownership.findFailure().stream(), Stream.ofNullable(storeFailure));
+        List<IOException> failures = Stream.concat(ownership.findFailure().stream(), Stream.ofNullable(storeFailure))
+                .toList();
+        return failures.isEmpty() ? reader.findFailure().stream() : failures.stream();
     }
 
     private Stream<String> streamDamage() {

@@ -36,10 +36,8 @@ final class WritePermit {
     /** These attempts take about 25 s. */
     private static final int LOGGED_ATTEMPT_COUNT = 50;
 
-    private static final ArchiveException ABSENCE = new ArchiveException(
-            ArchiveException.Reason.NOT_RESUMED,
-            "all nodes were down, so this cluster may be a clone, and only reads the store; run `archive resume` if it is the original",
-            null);
+    private static final String ABSENCE_MESSAGE =
+            "all nodes were down, so this cluster may be a clone, and only reads the store; run `archive resume` if it is the original";
 
     private final NodeEnvironment environment;
     private final Rpc rpc;
@@ -69,7 +67,9 @@ final class WritePermit {
 
     /** Returns what an operator must resolve unless another node has the permit. */
     Optional<IOException> findFailure() {
-        return isGranted || !membership.getMap().hasArchive() ? Optional.empty() : Optional.of(ABSENCE);
+        return isGranted || !membership.getMap().hasArchive()
+                ? Optional.empty()
+                : Optional.of(new ArchiveException(ArchiveException.Reason.NOT_RESUMED, ABSENCE_MESSAGE, null));
     }
 
     private void scheduleRequest(int attemptCount) {

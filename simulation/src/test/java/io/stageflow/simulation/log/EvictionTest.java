@@ -228,6 +228,19 @@ class EvictionTest extends ArchiveFixture {
     }
 
     @Test
+    void raisesTheAlertWhileOnlyReadsOfPacksFail() {
+        List<Element> elements = sendRequests("a", 1, 1000);
+        awaitEvicted(elements);
+        store.setUnavailableNames(name -> name.endsWith(".pack"));
+
+        assertThat(findReadFailure(elements.getFirst())).isExactlyInstanceOf(UnavailableException.class);
+
+        assertThat(cluster.machines.sumMetric("archive_failing")).isEqualTo(1);
+        store.setUnavailableNames(_ -> false);
+        cluster.waitUntil(() -> cluster.machines.sumMetric("archive_failing") == 0);
+    }
+
+    @Test
     void nodesWithoutTheStoreStillRecordReleases() {
         List<Element> elements = sendRequests("a", 2, 1000);
         awaitEvicted(elements);
