@@ -1,8 +1,10 @@
 package io.stageflow.mail.learn;
 
 import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.MailboxChange;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -21,7 +23,7 @@ public record LearningRules(List<String> ignoredNames) {
     }
 
     /** A copy counts too, because clients without MOVE copy and expunge. */
-    Label selectLabel(MailboxChange change) {
+    Label selectLabel(MailboxChange change, Supplier<FolderCatalog> readCatalog) {
         if (!change.hasSource()
                 || change.getIsFromImport()
                 || isJunk(change.getSource()) == isJunk(change.getMessages())) {
@@ -31,8 +33,16 @@ public record LearningRules(List<String> ignoredNames) {
             return Label.SPAM;
         }
         return Stream.of(change.getMessages().getFolderName().split("/")).anyMatch(this::isIgnored)
+                        || isAssignedTrash(
+                                readCatalog.get(), change.getMessages().getFolderId())
                 ? Label.NONE
                 : Label.HAM;
+    }
+
+    private static boolean isAssignedTrash(FolderCatalog catalog, int folderId) {
+        return catalog.getSpecialUsesList().stream()
+                .anyMatch(use ->
+                        use.getFolderId() == folderId && use.getAttribute().equals("\\Trash"));
     }
 
     private boolean isIgnored(String level) {

@@ -138,11 +138,12 @@ public final class RspamdLearner {
     /** Returns false if another node has the lease. {@code cursor} precedes the change. */
     private boolean learnChange(ChangeFeed.Change encodedChange, String cursor) throws ConnectException {
         MailboxChange change = Codec.decodeTrusted(MailboxChange::parseFrom, encodedChange.value());
-        Label label = rules.selectLabel(change);
+        MailboxClient client = new MailboxClient(runtime.getKeyedClient(), encodedChange.key());
+        Label label = rules.selectLabel(change, client::readCatalog);
         if (label == Label.NONE) {
             return true;
         }
-        for (StoredMessage message : readMessages(encodedChange.key(), change.getMessages())) {
+        for (StoredMessage message : readMessages(client, change.getMessages())) {
             if (!lease.renewIfDue(cursor)) {
                 return false;
             }
@@ -151,10 +152,9 @@ public final class RspamdLearner {
         return lease.renewIfDue(cursor);
     }
 
-    private List<StoredMessage> readMessages(String mailbox, MailboxChange.Messages messages) {
+    private static List<StoredMessage> readMessages(MailboxClient client, MailboxChange.Messages messages) {
         try {
-            MailboxReply reply = new MailboxClient(runtime.getKeyedClient(), mailbox)
-                    .readMessages(messages.getFolderId(), messages.getUidsList());
+            MailboxReply reply = client.readMessages(messages.getFolderId(), messages.getUidsList());
             return reply.getUidValidity() == messages.getUidValidity() ? reply.getMessagesList() : List.of();
         } catch (MailboxException rejection) {
             if (rejection.getStatus() == MailboxReply.Status.NO_SUCH_FOLDER) {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.learn.LearningRules.Label;
 import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.MailboxChange;
+import io.stageflow.mail.proto.SpecialUse;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,8 +32,26 @@ class LearningRulesTest {
                 .setSource(describeFolder(sourceName))
                 .setMessages(describeFolder(targetName));
 
-        assertThat(rules.selectLabel(move.build())).isEqualTo(expected);
-        assertThat(rules.selectLabel(move.setIsFromImport(true).build())).isEqualTo(Label.NONE);
+        assertThat(rules.selectLabel(move.build(), FolderCatalog::getDefaultInstance))
+                .isEqualTo(expected);
+        assertThat(rules.selectLabel(move.setIsFromImport(true).build(), FolderCatalog::getDefaultInstance))
+                .isEqualTo(Label.NONE);
+    }
+
+    @Test
+    void ignoresTheFolderWithTheTrashAttribute() {
+        MailboxChange move = MailboxChange.newBuilder()
+                .setSource(describeFolder("Junk"))
+                .setMessages(describeFolder("Papierkorb"))
+                .build();
+        FolderCatalog.Builder catalog = FolderCatalog.newBuilder();
+        SpecialUse.Builder use =
+                catalog.addSpecialUsesBuilder().setFolderId(move.getMessages().getFolderId());
+
+        use.setAttribute("\\Archive");
+        assertThat(rules.selectLabel(move, catalog::build)).isEqualTo(Label.HAM);
+        use.setAttribute("\\Trash");
+        assertThat(rules.selectLabel(move, catalog::build)).isEqualTo(Label.NONE);
     }
 
     private static MailboxChange.Messages.Builder describeFolder(String name) {
