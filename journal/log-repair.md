@@ -194,3 +194,7 @@ one dies too takes the fallback. A message that kills a JVM therefore kills four
 and two takeovers. Only the last death identifies the message; an earlier fallback would leave ordinary mail unscored
 after an unrelated crash. A holder that is stopped with SIGTERM, or whose heartbeats another holder still gets, does not count as dead.
 Nor does a death count against a record that waits for an unavailable stage.
+
+## Rates on one host
+
+An idle node with an empty disk copied 3.6 GB at 241 MB/s, on a disk that sustains 275 MB/s. On a disk with 900 MB/s, a restarted node reached 240 to 280 MB/s, a warm one [about 700 for a second](archive-eviction.md#repair), and 170 at 40% of peak.

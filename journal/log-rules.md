@@ -44,3 +44,41 @@ It keeps its progress when the map changes. A discarded copy counts until compac
 After a replay that finds nothing missing, an unfinished import into a folder with its source's UIDVALIDITY keeps the UIDs that it had reserved.
 
 `list-lost` gives "any partition" for the sequences of a closed stream with a lost pair that no checkpoint covers; the last such range has no end, because only the lost machines knew it. It names a partition for the sequences that its replay neither had applied nor could find.
+
+## Dead copies, failed reads and restarts
+
+| A read fails with | When |
+|---|---|
+| `BodyReclaimedException` | All keys have released the record |
+| `RecordLostException` | Each member lacks an intact copy or was declared lost, and neither another pair nor the archive has one |
+| `BodyUnreadableException` | The same, but a member has a lasting [read error](../docs/message-log.md#read-errors), or an archived object is damaged |
+| `UnavailableException` | A member or store that may have the record did not answer |
+
+A is demoted, B excludes it, and C is the witness:
+
+| B restarts while A is down | B |
+|---|---|
+| C and B's disk have the same exclusion | Catches up from C and from its own index. Streams close, repairs continue, and A can be replaced. C may restart too |
+| Only C has it: B's disk is empty or older | Takes appends, and repairs its pair with C. That copyset closes no stream and replaces no member until A returns or is declared lost |
+| C has none: B stopped with A, or within a second of the demotion | Waits for A in that copyset, and stores mail in its other ones |
+
+| Copy | Dead when |
+|---|---|
+| A referenced record | All its keys have released it, or the archive has evicted it |
+| A chunk | Its record was released, or its upload was aborted |
+| The loser of a hedged append; the original that a takeover copied | The delivery with the other reference was the first on all partitions |
+| A batch of a pair that the node has left | Both current members have read their copies, or got them from this node |
+
+A key releases a body through its partition's outbox, which retries until both members have stored the release. A member
+accepts one only for a finished record or a closed stream, so a takeover never needs a dead record.
+
+A dead record keeps its batch header until it is evicted, so repair does not restore it.
+
+**The sweep.** It passes releases on to a record's other locations, has the partitions release the unapplied records of closed streams, and discards the chunks that no record lists.
+
+A read error during a start can hide entries from the index. Until the node has read them, every record that it lacks counts as unreadable, its streams stay open, and
+`check-stop` and a drain do not give up its disk (known issues WZ1 and XL1). Compaction may delete the segment after a sixth of the erasure period.
+
+**A replay.** The partition resumes from a prefix of its history. Its
+leader then finds the records that the prefix does not cover, in the log and the archive, copies them to a live pair,
+runs the stateless stages and delivers them in sequence order.

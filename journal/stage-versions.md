@@ -68,3 +68,10 @@ Each figure is the median of 150 rounds of 8,000 items, from alternating runs on
 | 16 | 807; 563; 796 | 713; 903; 1,025 |
 
 The runs vary about as much as the builds differ. The three changes were not measured separately.
+
+## What the check of a stage's code covers
+
+"The stage's code" is the bytecode in your jar that the stage and its codec refer to. Return the settings that affect results from
+`describeParameters`. If that is empty, the stage's final instance fields count instead, once all replicas of a partition have had the same values in them:
+primitives, strings, enums, big numbers, `java.time` values, and records, `Optional`s and `List.of`, `Set.of` and `Map.of` collections of those.
+Nothing else is checked: no static field, mutable object, or implementation of an interface that is passed to the stage. Any remaining difference between replicas is [reported](../docs/partitions.md#state-checksums).

@@ -7,13 +7,32 @@ package io.stageflow.cluster.membership;
 public final class FormatVersions {
     public static final int PARTITION_SPLITS = 1;
 
-    /** The records, messages and results that {@code docs/formats.md} lists for this number. */
+    /**
+     * A released record lists its pending chunks ({@code RecordReleases}), stages reject unpaired surrogates
+     * ({@code PartitionOperation.format_version}), and HTTP routes hash a request's content with SHA-256. Partitions
+     * also:
+     *
+     * <ul>
+     *   <li>reject items until the keyed stages after them are in effect ({@code RoutedItems.later_stage_names}), and
+     *       record {@code StageVersion.field_fingerprint};
+     *   <li>store the refusal of a command during a replay as its result, and delete an outcome at a discard
+     *       ({@code ItemLineage.unapplied_outcome});
+     *   <li>record the time and number of each confirmed loss ({@code ReplayEnd.epoch_seconds}), from which mailboxes
+     *       derive UIDVALIDITY;
+     *   <li>refuse a command that emits before the keyed stages after it are in effect
+     *       ({@code KeyedCommand.later_stage_names}).
+     * </ul>
+     *
+     * <p>The methods {@code list-vertices}, {@code read-clock}, {@code get-stage-fields} and
+     * {@code rpc.reportDroppedResponse} start with this number too, as do the acknowledgment of a fenced request, the
+     * query {@code KeyedQuery.retried_items} and the record of removed hosts ({@code MapRecord.revocations}).
+     */
     public static final int FORMAT_2 = 2;
 
     /** Raft entries that demote an absent voter and precede its promotion. */
     public static final int VOTER_DEMOTION = 3;
 
-    /** Registry records with the explicit account ids of a user file. */
+    /** Registry records with the explicit account ids of a user file, and the first hash of each other address. */
     public static final int ACCOUNT_IDS = 4;
 
     /** Raft logs with committed entries that are neither applied nor repeated by a checkpoint. */
