@@ -40,3 +40,20 @@ slowest of those steps, per run.
   The remaining cause was not isolated; the longest collector pause of the fastest run was 0.19 s.
 - **Thread-local zstd contexts.** Their native memory is never freed, and each session has its own thread. From the 5,000th
   to the 20,000th session with one FETCH, resident memory rose from 736 to 1,296 MiB. With `ContextPool`, it went from 493 to 517 MiB.
+
+## Further rules of the queues and pools
+
+The greeting, a password check and the start of a command each have a queue.
+
+- Once one of the first two queues has stood for 1 s, it serves its newest request first. A closed connection leaves it within 1 s.
+- One address or account leaves half of the rate to the others. An address has eight password checks at a time.
+- Hashing gets the idle CPU, and a third to a half of a saturated one, divided equally among kinds of hash.
+
+Connections and the three memory pools are shared among accounts.
+
+- A quarter of each resource is kept for base shares. Waiting accounts are served round-robin, and long commands share the CPU in slices of 3 ms.
+- A selected folder takes about 3 bytes per gap in its UIDs, and while memory allows, 3 per message after a text search.
+- Sessions of an unavailable partition exhaust no pool. Once reads have timed out on both nodes of a body, commands that need it fail at once.
+- A slow download gives up its content memory while others wait. A session that stalls for 5 s with other contended memory is closed.
+
+Dovecot's `imaptest` aborts if `secs` is a multiple of `checkpoint`.

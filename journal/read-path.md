@@ -116,3 +116,14 @@ and a running one steps down 0.2-0.5 s after the election. The new fault resumes
 | Taking the new leader from a witness's answer | Built and removed. It changed no failover time in the simulation |
 | Sessions on the event loop, through the JDK's internal scheduler interface | A session that is unmounted while it holds or inherits a monitor would deadlock the loop that waits for it |
 | A node's cache of known clients | It would hit on the benchmark's two nodes, and rarely among hundreds. The registry is now written only for a client outside the first half of the list; two alternating devices had written at every login |
+
+## Requests per command
+
+| Command | Requests to the mailbox's partition |
+|---|---|
+| `SELECT`, `STATUS` | One. It is a change only to claim `\Recent`, or at the first use of INBOX or Junk |
+| `QRESYNC`, `CHANGEDSINCE` | One query per 512 changed blocks of 64 UIDs, then a `FETCH` |
+| `FETCH` | One query per 1,024 messages; 8,192 for flags, 256 for envelopes or structures, 128 for bodies |
+| `STORE` | One change per 8,192 messages; 2,048 with responses, 256 with `UNCHANGEDSINCE` |
+| `EXPUNGE`, `COPY`, `MOVE` | One change per 256 messages, and up to four queries. A `COPY` with a quota adds one per 256 |
+| `SEARCH` by text | Two queries beside the index's. Then bodies that the index cannot decide, and one query |

@@ -186,3 +186,10 @@ Stages verify only the size of a body that is not in memory; clients verify its 
 | I12 | A deferred stage's answer is complete for its coverage | Every output is covered |
 | I13 | A clone never accepts requests | |
 | I14 | All replicas apply an entry with the same version, and their state checksums agree | The new version takes effect, and a retry applies every failed item |
+
+**Faults of durable data.** Rollback, wipe, bit flip, failed fsync, permanent loss, a paused node that is declared lost and then resumes; any one file deleted, truncated or overwritten; the state store alone emptied or rolled back, also on the last node that ran; a disk replaced as soon as the production `check-stop` allows it.
+
+A second disk is destroyed only once `check-stop` allows it, or every copyset is complete. After damage that changes no file size, or a failed fsync, only the form of `check-stop` that reads the data can allow it.
+
+A node may halt only if it was declared lost, its state store fails, or its disk fails while it starts.
+An exception that MicroRaft logs as an error, including a failed assertion, fails the run.
