@@ -38,7 +38,7 @@ final class HeldWatches {
 
     /** The response has the ids that are no longer held. */
     static final RpcMethod<WatchIds, WatchIds> RENEW =
-            new RpcMethod<>(58, "renew-watches", WatchIds.parser(), WatchIds.parser());
+            new RpcMethod<>(58, "renew-watches", WatchIds.parser(), WatchIds.parser()).asRoutine();
 
     static final Duration POLL_DURATION = Duration.ofSeconds(20);
     static final Duration RETRY_DELAY = Duration.ofSeconds(1);

@@ -55,6 +55,23 @@ class KeyWatchTest {
         assertThat(watch).isCompleted();
     }
 
+    @Test
+    void lastingWatchLeavesNodesIdle() {
+        LogCluster cluster = new LogCluster(1, 3);
+        String key = cluster.findKey(0);
+        cluster.queryKey(key);
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+        KeyedClient client = cluster.machines.getNode(0).getKeyedClient();
+        CompletableFuture<Void> watch = client.watchKey(key, QUERY, cluster.runCall(_ -> client.runQuery(key, QUERY)));
+        cluster.simulation.advanceTime(Duration.ofSeconds(12));
+
+        for (int second = 0; second < 30; second++) {
+            cluster.simulation.advanceTime(Duration.ofSeconds(1));
+            assertThat(cluster.machines.sumMetric("membership_node_idle")).isEqualTo(3);
+        }
+        assertThat(watch).isNotDone();
+    }
+
     /** A replay changes what a stage can answer, without an entry for the key. */
     @Test
     void lastingWatchEndsAfterAReplay() {
