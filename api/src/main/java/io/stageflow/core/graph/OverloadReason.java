@@ -14,6 +14,6 @@ public enum OverloadReason {
     STAGE_UNAVAILABLE,
     /** The key's partition makes no progress or has used its share of the window. */
     PARTITION_BEHIND,
-    /** The key receives more than its share. */
+    /** The key receives more than its share, or its feedback is behind. */
     KEY_FLOODED
 }

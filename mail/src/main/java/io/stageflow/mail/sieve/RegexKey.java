@@ -22,7 +22,12 @@ record RegexKey(String key, Collation collation, long programSize) {
     private static final Pattern REPETITION = Pattern.compile("(\\)?)\\{(?:[0-9]{1,4},)?([0-9]{1,4}),?}");
     private static final Pattern CASE_FLAG = Pattern.compile("(?i)\\(\\?[a-z-]*i[a-z-]*[:)]");
 
-    static RegexKey createKey(String key, Collation collation) {
+    /** The word boundaries and the omitted minimum of glibc, and the bracket expressions and escapes that hide them. */
+    private static final Pattern GNU_SYNTAX =
+            Pattern.compile("(\\\\[<>])|\\{(,[0-9]+})|\\\\.|\\[\\^?]?(?:\\[:[a-z]+:]|[^]])*]");
+
+    static RegexKey createKey(String source, Collation collation) {
+        String key = source.length() > MAX_LENGTH ? source : convertGnuSyntax(source);
         long programSize = key.length() + 1L;
         long groupFactor = 1;
         Matcher repetition = REPETITION.matcher(key);
@@ -42,6 +47,17 @@ record RegexKey(String key, Collation collation, long programSize) {
             throw new SieveException("the regular expression has the flag i; the comparator decides on letter case");
         }
         return new RegexKey(key, collation, programSize * groupFactor);
+    }
+
+    /** Scripts from Dovecot have these forms, which RE2 would match literally. */
+    private static String convertGnuSyntax(String key) {
+        StringBuilder converted = new StringBuilder();
+        Matcher token = GNU_SYNTAX.matcher(key);
+        while (token.find()) {
+            token.appendReplacement(
+                    converted, token.group(1) != null ? "\\\\b" : token.group(2) != null ? "{0$2" : "$0");
+        }
+        return token.appendTail(converted).toString();
     }
 
     long getCompilationStepCount() {

@@ -156,7 +156,9 @@ class FilterFaultTest {
         List<Long> survivingIds = readIds(UNFILTERED, "INBOX");
         for (String mailbox : FILTERED) {
             List<Long> filedIds = readIds(mailbox, "Work");
-            assertThat(filedIds).hasSizeGreaterThan(50).containsExactlyInAnyOrderElementsOf(selectKinds(survivingIds, 1, 2));
+            assertThat(filedIds)
+                    .hasSizeGreaterThan(50)
+                    .containsExactlyInAnyOrderElementsOf(selectKinds(survivingIds, 1, 2));
             assertThat(readIds(mailbox, "INBOX")).containsExactlyInAnyOrderElementsOf(selectKinds(survivingIds, 2, 3));
             assertThat(selectKinds(readIds(mailbox, "INBOX"), 2)).isEqualTo(selectKinds(filedIds, 2));
             assertThat(claimRedirects(mailbox)).doesNotHaveDuplicates().containsAll(selectKinds(filedIds, 2));
