@@ -35,7 +35,7 @@ scope that it inherits. Process tests use the tests' class path, so they all pas
 ## Mail that waits in the filter
 
 One user had a script of about 45 million steps per message, within the limit, and got up to 50 messages/s for 45 s. 24 users with a trivial script and 24
-without one got a message every 2 s. One run per build:
+without one got a message every 2 s. One run per build; the second had a busier host, and accepted 1,295 messages for that user instead of 2,198:
 
 | | Before | After |
 |---|---|---|
