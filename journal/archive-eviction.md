@@ -34,7 +34,7 @@ and makes a replay wait. No mode had to be added. A record is evicted only once 
 
 A clone has the same creation id, catalog and marker as its original, so nothing static tells them apart. The cluster therefore keeps *replacing* the marker: whoever names an old one stops.
 Alone, that would let the clone win the next replacement. A new process therefore waits five intervals, unless it sees its own cluster replace the marker. The same check stops snapshots of all volumes, which no node could notice before,
-and a catalog that lost the marker's row. A clone of whole volumes whose original stays stopped cannot be told from a restart (AR1).
+and a catalog that lost the marker's row. A clone of whole volumes whose original stays stopped cannot be told from a restart, so [a permit in memory](check-eviction.md#a-clone-of-whole-volumes) has since replaced the wait.
 
 After a restore, later indexes have erased records that the restored nodes hold and keys refer to again. A merge now ignores a later index's erasures and releases for records that are live on the nodes.
 Those of an uncommitted index are still in the row or the headers, so nothing is lost by that.
