@@ -87,3 +87,17 @@ Rehearsals with three nodes at 50 messages/s read back correctly. At such a rate
 ## Separate machines
 
 Question, written before the run: does `zone-outage` pass when a zone loses power, so that its unsynced writes vanish and its peers get no FIN? One machine cannot do that. Nine one-core machines and one for the generator.
+
+**It passes**, in one valid run of f26bce56: `bench zone-outage --cluster FILE --start-at T --warm-up 150s --check-one-in 97`. The zone was cut off from the others and then lost its power, with its unsynced writes.
+18,246 deliveries were read back without a violation.
+
+| Phase | Accepted | Delivery p99, s | IMAP p99, ms |
+|---|---|---|---|
+| The power loss; the zone down | 100%; 100% | 1.4 | 207 |
+| A survivor at a tenth of its CPU | 82.8% | 1.7 | 213 |
+| From the crash of another until 30 s after its restart | 69.3% | Its mail waited 29 s | |
+| The minute after that | 99.2% | 1.7 | 324 |
+| The zone returns cold | 99.9% | 1.8 | 336 |
+
+Without a load balancer, the generator sends a sixth of the mail to the slow survivor, which refuses it. That explains the 82.8%.
+The load was light: the peak of 3,088 messages/s used only about half of each machine's core for the node, which shares it with the network tunnel. So this does not refute the failures of nine local nodes, which were saturated.
