@@ -1,4 +1,4 @@
-# Good senders are refused in a storm (KB52 and KB33, open)
+# Good senders are refused in a storm (KB52, fixed in the simulation; KB33, open)
 
 Found by the developers, [in a simulation](admission-cutoff.md#open) and [on five machines](three-hundred-machines.md#rows-that-still-fail-on-five-nodes).
 The target is to accept 99% of their mail at once. All figures are from the model of `ClosedLoopTest`, with one seed. No change was kept.

@@ -90,3 +90,19 @@ The accept thread pauses for 100 ms while the event loop is behind, so I suspect
 | Without | 1,436; 1,043; 1,107 | 14.6; 13.9; 14.0 | 6.0; 5.7; 10.9 |
 
 The first window includes the onset. Otherwise the pause changes nothing, and it stays. That node answered at about the offered rate of 1,100-1,200 a second, with refusals of 10-14 µs, so this does not reproduce the cluster's shortage.
+
+## What the hand-over of bursts costs
+
+Before it, a backlog of the score stage suspended the cycles, so saturated nodes in the simulation hardly cycled. Now they do, which changed three results of `ClosedLoopTest`. Twelve lengths of the warm-up each:
+
+| Cycles of work handed over | 0 | 1 | **4** |
+|---|---|---|---|
+| Goodput in a surge while all mail must be indexed, of peak | 64-65% | | **82-85%** |
+| Accepted at half of peak, from 4 to 19 s after a surge | 98.1-100% | 88-99% | **81-92%** |
+
+With 4, a second at 55% of the CPU's speed in a storm also refuses no good sender any more (one run; KB52).
+
+The second row is a regression (SR1). A message takes longer in an overload, so a connection sends slower than its mail arrives, and more mail waits behind the open connections. After the surge the nodes work through that at full CPU for about 7 s,
+and refuse new connections meanwhile. A machine of the 300-node run showed the same 7 s. Without overload batching the row is 95-100%, and without cycles 100%. Its limit of 99% was marginal before: c5814c27 met it for 6 of the 12 lengths.
+
+Four stays, because a lasting overload matters more than the seconds after it. The limit is unchanged, in an expected failure.

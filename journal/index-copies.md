@@ -39,3 +39,13 @@ One thread, 800,000 corpus messages in eight partitions, on a busy host: an expo
 A node's copies come from up to eight partners at once, so 100 MB/s needs four spare cores in the whole cluster.
 
 Decoding the postings of the other partitions was the top of the profile. Skipping eight one-byte gaps at a time gave 28 MB/s, and was dropped: most postings belong to terms whose gaps are longer than a run.
+
+On three two-core nodes of 036f4471, with six CPUs of a busy host and data on its disk, 431,000 deliveries made an index of 335 MB per node. `mailbox reindex` discarded each node's in turn, twice:
+
+| Copy | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| MB/s, from the first byte to the last | 29 | 47 | 116 | 159 | 121 | 160 |
+| CPU seconds of all nodes | 36 | 23 | 11 | 6.5 | 6.2 | 6.1 |
+
+The first two include the JIT compiler's work. Eighteen searches with up to 2,778 hits gave the same results afterwards. An earlier run, of 290 MB, took 10 s and 52 CPU seconds to index the same mail from its bodies, which were in the page cache.
+Splits and slot moves were [checked](check-machines-and-copies.md), but not timed.

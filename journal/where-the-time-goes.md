@@ -344,3 +344,50 @@ Questions, written before the runs. The hottest partition's share, and relays th
 
 1. Is the index's tail gone, and what is the ratio to b4d3e84c on the same 150 machines now?
 2. Where does the time go after it?
+
+### Answers
+
+The same command, on 150 three-core AMD EPYC virtual machines: b4d3e84c, and then 036f4471, under the generator of f26bce56. **One run each**, both valid. These machines were faster than the earlier ones, so compare only the ratios.
+
+**`bad-day` passes, with 596 legitimate messages/s per core against 410: 1.45 times. The target of 2 is missed.** Neither run was charged for postponed writes. The hosts took 3.5% from b4d3e84c and 1.9% from the other, which flatters the ratio a little.
+
+| | b4d3e84c: peak | Overload | 036f4471: peak | **Overload** |
+|---|---|---|---|---|
+| Verdict | | Failed: IMAP, oldest message | | **Passed** |
+| Goodput, messages/s | 62,469 | 78,056 | 97,359 | 104,855 |
+| Duration with postponed work; limit, s | 60; 8.4 | 220; 46 (4.7x) | 60; 13.5 | **211; 65 (3.2x)** |
+| Delivered on half; 90%; all nodes, s after the load | 2; 2; 3 | 2; 3; 4 | 2; 2; 3 | 2; 3; 3 |
+| Indexed on half; 90%; all nodes, s after the load | 3; 4; 9 | 79; 86; 91 | 2; 3; 27 | **7; 11; 99** |
+| Acknowledgment: median; p99, ms | 59; 344 | 172; 590 | 81; 340 | 155; 469 |
+| Delivery: median; p99, ms | 913; 2,605 | 1,671; 4,358 | 1,524; 2,474 | 1,573; 2,736 |
+| IMAP command: median; p99, ms | 71; 815 | 208; 1,556 | 57; 352 | 71; 420 |
+| Oldest undelivered message, s | 7.0 | 69.7 | 7.1 | 10.8 |
+| Oldest unindexed message at the two peaks, s | 151; 92 | | 123; 41 | |
+| Failed IMAP sessions | 0 | 189 of 284,259 | 106 of 319,785 | 121 of 420,615 |
+| Attempts without a reply on slow nodes | | 68% | | 41% |
+| Computing; kernel | 65%; 22% | 66%; 25% | 67%; 20% | 64%; 23% |
+| Steal; disk; waiting or the tunnel | 3.4%; 0.1%; 8.7% | 3.5%; 0.1%; 6.5% | 1.6%; 0.3%; 11.4% | 1.9%; 0.3%; 10.8% |
+| CPU µs per message during the load; limit | 2,148; 337 | 1,654; 472 | 1,361; 346 | **1,194; 493** |
+| Writes to peers; fsyncs; thread switches, per message | | 2.5; 0.28; 5.9 | | 1.5; 0.15; 4.8 |
+
+The runs read back 84,272 and 109,643 deliveries without a violation. The peak rose to 1.47 times that of b4d3e84c, from 1.21.
+
+**The tail is still there, and costs a sixth of the number.** Without its 4,323 core-seconds the figure would be about 695, or 1.7 times. [Cheaper searches](hot-partition.md) were not enough, because the faster cluster also sends that mailbox half as much again.
+This time its three members were profiled during the recovery, and sampled throughout:
+
+| | |
+|---|---|
+| Their load | About 2,000 applied items/s each. They also accepted 50-180 messages/s each, a third to a half of the others' rate, and in the overload refused 1,700 connections/s |
+| Their CPU in the recovery | The event loop 41%, IMAP threads 14%, mostly inverting unindexed mail for searches, index queries 13%, commits and merges 10%, and exports for index copies 5%. The workers that index the backlog had under 2% |
+| Their state | Always busy, and slow in turn: each made 30 to 40 transfers of leadership in six minutes. Each transfer restarts the scheduler |
+| The backlog | About 50,000 items at the end of the first peak and of the overload. Up to 260,000 had one copy, because a slow member gets no results |
+
+So the members are saturated by work that other nodes could do: SMTP, refusals and IMAP sessions. The guess that admission already keeps enough of that away was wrong. Next to try: a member with an old backlog in a cluster with
+spare CPU lowers its own admission, as it does for a full backlog; leadership stays where all three members are equally slow; and index copies wait while the source is busy, not only the leader.
+
+The rest is flat, from profiles of 14 nodes: SMTP with its refusals 8%, scoring 7%, Raft 7%, client sockets 9%, the message log 6%, interrupts 5%, admission and routing 5%, wake-ups 5%, and 4% each for RocksDB's flushes and compactions, the JIT compiler, TLS, compression and inverting.
+
+## 1,000 nodes after the relays' fix
+
+Question, written before the run: the first run lost nearly all summaries to a bug of the relays, which only that size showed in full. What remains of its cost per message, its IMAP p99 and its 34 s without that bug?
+Five quarter-core nodes per machine, because eight would now fill the disks.
