@@ -32,6 +32,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Reading from two copies in proportion to their speed](replica-selection.md)
 - [Which threads run first on a saturated node](thread-priorities.md)
 - [Thresholds of the slow-node controllers](slow-node-thresholds.md)
+- [Where `stragglers` loses its goodput (KB7, open)](stragglers.md)
 
 ## Graphs
 
@@ -99,6 +100,8 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [COPY, MOVE and RENAME of INBOX are recorded](recorded-transfers.md)
 - [Bulk commands, downloads and uploads](bulk-commands.md)
 - [Sieve filters and outbound mail](filters.md)
+- [The change feed](change-feed.md)
+- [An import reads a Maildir or an IMAP server through one interface](import-over-imap.md)
 
 ## Accounts and scoring
 
@@ -167,6 +170,9 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Independent check of exclusions, loaded Raft groups and direct writes](outage-check.md)
 - [Independent check of mod-sequences, transfers, imports, sorting and IDLE](mailbox-check.md)
 - [Independent check of relays, blocklists, scans before the reply and rescans](edge-check.md)
+- [Checking eviction on real processes](check-eviction.md)
+- [Check of filters, searches of recent mail, and token logins](check-filters-and-logins.md)
+- [Check of the upgrade, bulk commands, index copies and machines](check-machines-and-copies.md)
 
 ## Bugs
 
