@@ -229,3 +229,64 @@ An earlier attempt to switch these variants within one run is void, because the 
 The guess was that TLS, SMTP and compression still run on the event loop. They do not. Two single threads, the loop and `log-write`, are runnable 80% of the time, and a request passes each several times.
 Threads wait for over four cores while one is idle, so work arrives in bursts: every append releases hundreds of connections at once, on all nodes together. The front ends take 280 µs per message with or without cycles,
 whereas a one-core node's whole loop takes 370. A profile of six-core nodes at a lower rate showed no contended lock, 3.6 wake-ups of a front end per message, and no part above a fifth of their time. The next design to try is several streams per node with staggered appends, as in [the shards above](#design-for-sharding-the-loop).
+
+## A longer admission target
+
+Two suspects remained: a saturated single thread, and an admission window that closes too early. The same kind of machine was used, with its memory filled and freed first, and the data on tmpfs.
+**No single thread is saturated at six cores. A longer target gains 5-9% on one core, but fails control tests and was not kept.**
+
+### What closes the window
+
+A temporary build changed one setting every 8 s (six cores) or 14 s (one core) during `bench peak`, and recorded the controller's inputs.
+
+- Latency closes it. With the usual settings, six-core nodes had 98-121 ms against a target of 106-124 ms. The pressure of loop delay was 0.24-0.34, and no other limit exceeded 0.33.
+- Storing a request takes three quarters of that latency. The wait for the log's next commit was 1-5 ms, and that for the stages 3-6 ms. Pauses of the JVM took 1-2% of the time.
+- Requests whose body is incomplete hold 29-40% of a six-core node's window.
+- `log-write` ran for 0.15 cores and waited for 0.39 in the later run below. Its earlier 0.56 was therefore mostly the first touch of the machine's memory.
+
+The host took 8-28% of the six-core nodes' time in that run, so its rates rank nothing. Four times the commit size, appends every 10 ms, no `SCHED_BATCH`, one CPU per front end and a CPU reserved for the loop
+showed no gain above that noise. The parallel collector and three front ends were not measured: their run failed at its start, on conflicting JVM options.
+
+The one-core cluster's last windows, in order, after four minutes of load and with no time taken by the host:
+
+| Setting | Goodput per core | Refused | CPU utilization | Acknowledgment p99 of the worst second, ms |
+|---|---|---|---|---|
+| As built | 1,411 | 7% | 91% | 358 |
+| 50 ms more | 1,704 | 0 | 96% | 426 |
+| 100 ms more, and half the pressure of loop delay | 1,841 | 0 | 98% | 412 |
+| As built | 1,433 | 27% | 86% | 561 |
+| 100 ms more | 1,915 | 0 | 95% | 311 |
+| No cycles | 1,574 | 9% | 99% | 237 |
+| As built | 1,438 | 4% | 96% | 395 |
+
+I took this for a gain of 20-30%, which was wrong. A window inherits its predecessor's offered rate, refusals change the mix, and goodput is not charged for a growing index backlog.
+
+### Whole runs
+
+`bench peak --nodes 3 --pin --heap-mib 1024 --warm-up 60s --duration 20s`, ended after its figure. Six clusters ran side by side, once. The target is now 100 ms, and rises to 150 ms with the cutoff.
+
+| One-core nodes | Messages/s per core | Against b4d3e84c | Utilization | Compilers' share | Refused per delivered | p99 of acknowledgments; of IMAP, ms |
+|---|---|---|---|---|---|---|
+| b4d3e84c, two clusters | 805; 821 | | 99% | 6% | 0-0.01 | 149-208; 218-276 |
+| **As built**, two clusters | 871; 884 | **1.08** | 90-91% | 7-11% | 0.09-0.10 | 303-419; 163-191 |
+| Always 150 ms | 919 | 1.13 | 92% | 9% | 0.11 | 481; 227 |
+| 200 ms, falling to 150 with the cutoff | 959 | 1.18 | 94% | 9% | 0.07 | 614; 264 |
+
+Both variants keep the target at which good senders are refused. Both fail tests that pass without them:
+
+| Test | Limit | Always 150 ms | From 200 ms |
+|---|---|---|---|
+| `ColdNodeTest`: delivery p99 after a restart in a surge | 30 s | 34.5 s | 34.6 s |
+| `ClosedLoopTest`: a step of a square wave | Settles in a second | 95% of the bound | 63% of the bound |
+| `ClosedLoopTest`: ordinary mail in a flood | 99% | 98.0% | Passes |
+
+With the second variant and 45 s of warm-up, six-core nodes reached 1,012 messages/s per core at 88% utilization, beside one-core nodes with 1,369 at 95%. That is **74%**, with an acknowledgment p99 of 1,351 ms.
+The generator used 8.4 of its 9 CPUs, and its lag had a p99 of 34 ms.
+
+### What stands in the way
+
+Admission cannot close either gap. At 100% utilization, one-core nodes as built would reach 1.19 times the release, and six-core nodes with the longer target 84% of one-core nodes.
+Without the compilers, a message takes about 840 µs on six cores and 630 on one. The front ends take 300 of the 840, and the event loop 110, with 0.66 cores running and 0.18 waiting.
+
+Part of that difference may be the machine's. One-core nodes of one variant reached 959 per core beside five other clusters, and 1,369 beside the six-core cluster, probably because virtual CPUs share cores and caches.
+The next measurement should compare three six-core nodes with eighteen one-core nodes on the same CPUs, with the generator on another machine.
