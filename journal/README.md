@@ -173,6 +173,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Checking eviction on real processes](check-eviction.md)
 - [Check of filters, searches of recent mail, and token logins](check-filters-and-logins.md)
 - [Check of the upgrade, bulk commands, index copies and machines](check-machines-and-copies.md)
+- [Independent check of the change feed](check-change-feed.md)
 - [Check of long rounds, relays and idle nodes](check-rounds-and-idle.md)
 
 ## Bugs
