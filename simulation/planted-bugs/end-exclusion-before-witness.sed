@@ -1,4 +1,4 @@
 # source: cluster/src/main/java/io/stageflow/cluster/log/repair/MemberExclusions.java
 # faults: RESTART_DURING_OUTAGE
-# seed: 12
+# seed: 94
 s/confirmedIncarnations\.remove\(witness\);/& table.updateExclusions(List.of(), own -> isOwn(own) \&\& !isNeeded(own));/
