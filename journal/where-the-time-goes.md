@@ -391,3 +391,23 @@ The rest is flat, from profiles of 14 nodes: SMTP with its refusals 8%, scoring 
 
 Question, written before the run: the first run lost nearly all summaries to a bug of the relays, which only that size showed in full. What remains of its cost per message, its IMAP p99 and its 34 s without that bug?
 Five quarter-core nodes per machine, because eight would now fill the disks.
+
+### Answer
+
+036f4471 on 200 three-core machines, with `--warm-up 6m`. **One run, which would have failed and been invalid.** The generators had one CPU each, lagged by 15 s at p99, and offered 809,000 attempts/s. It was stopped before the second peak
+to stay within its allowance of machine time, so it has no verdict, no charge for postponed work and no read-back. The machines and their share per node differ from the first run's, so the times are no ratio; the counts compare.
+
+| | c5814c27 | 036f4471 |
+|---|---|---|
+| Peak per core | 256 | 326 |
+| Goodput in the overload, by minute | 88,141; 63,905; 59,919 | 102,560; 102,477; 101,944 |
+| CPU µs per message during the overload | 2,986 | 2,138 |
+| Writes to peers; Raft operations with deliveries; remote body reads, per message | 8.3; 0.84; 1.5 | 3.9; 0.064; 0.22 |
+| Indexed deliveries that had a summary | 2% | 94% |
+| Oldest undelivered message in the overload, s | 33.9 | 18.4 |
+| IMAP p99 at the peak; in the overload, ms | 954; 1,343 | **938; 979** |
+| Oldest unindexed message in the overload, on the median node; on the worst, s | 62; 178 | 18; **505** |
+| Indexed on all nodes, s after the load | 127 | 206 |
+
+Goodput now holds, and no mail waits 30 s. Two things still fail. IMAP's p99 is twice its limit, and already at the peak, with a median of 138 ms. And the busiest partition is worse off than among 300, since its members are half as large.
+At half of peak the nodes still use 85% of their CPU, and write to peers 460 times a second. That cost per second, not per message, is what a quarter of a core cannot carry.
