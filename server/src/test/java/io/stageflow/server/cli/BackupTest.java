@@ -59,6 +59,7 @@ class BackupTest {
                 formatUsers(Map.of("hal", "h", "ida", "shared", "jo", "shared", "kim", "k")));
         cluster.waitUntil(
                 "directory show bob@example.test", result -> result.output().contains("~"));
+        UserFiles.awaitUserFile(cluster, directory, "ann@example.test");
         deliverMessage(cluster, "bob", "of the second Bob");
         deliverMessage(cluster, "ann", "inbound");
         for (String user : List.of("hal", "ida", "jo", "kim")) {
