@@ -25,7 +25,7 @@ The library provides TLS, SASL, literals and tokens. By default it retries a cer
 - **Content must have its `RFC822.SIZE`.** A failed batch is discarded and fetched message by message on a new connection if need be, because Dovecot disconnects
   at a damaged message, and a batch's failure does not name it.
 - **Ids** are Dovecot's `X-GUID` of folders and messages. They equal those in its Maildir, so an import from a copy of the files continues over IMAP. Elsewhere
-  a message's id hashes its size, date and Message-ID, and a folder has none. A new folder with the UIDVALIDITY of a vanished one is then refused, since either guess could duplicate or expunge.
+  a message's id hashes its size, date, and the fields Message-ID, Date, From and Subject, and a folder has none. A new folder with the UIDVALIDITY of a vanished one is then refused, since either guess could duplicate or expunge.
 - **Special uses** followed from names. Renaming `Sent Items` to `Sent` would cost clients their cache and break scripts, so the catalog stores one folder id per attribute.
   `\Junk` stays with the folder that receives spam.
 - **Memory** per import is the UID ranges, the metadata of 700 messages and 4 MiB of content; larger messages come in ranges. A repeated run also holds
@@ -38,6 +38,33 @@ The library provides TLS, SASL, literals and tokens. By default it retries a cer
 - The first version ran inside the admin request, like the Maildir's. A listing that takes over 2 minutes would have restarted for ever, and one over 45 s
   would have left no time for a message. The request now polls the call, whose deadline starts at its first check.
   Through a proxy that stalled the listing for 130 s and passed 200 KB/s, one command then imported all 3,000 messages in 230 s.
+
+## Folders that disappear
+
+A review by a model that had not written the import found these results, all with exit code 0 unless noted. Each has a test in `ImapSourceTest` or `ChangedMaildirTest` that failed first.
+
+| Source | Result before | Now |
+|---|---|---|
+| A rename that changes the UIDVALIDITY, or a deleted folder whose messages had moved | Both copies, with a warning | Refused; `--missing-folders` |
+| A rename whose former name is reused | Both copies, with exit code 1 for the other folder | The same. After the decision, the old folder gets a suffix and the new one its name |
+| The rename of a folder that a client has deleted here | Imported again | The same |
+| LIST omits an imported folder | Messages that had moved there were expunged | The same |
+| LIST omits a subscribed folder in the first run | Omitted | An error, if STATUS finds messages there |
+| A rename between two calls of a run | Imported again, without any comparison | The run fails |
+| Two folders with one UIDVALIDITY swap names | Refused as a rollback, unless the messages had equal sizes and dates and no Message-ID | The id covers three more fields |
+| `\All`, `\Flagged`, `\Important` | Copies, with a warning or none | Refused; `--virtual-folders` |
+| A flag that cannot be stored | Dropped, with a warning | Its folder fails; `--drop-invalid-flags` |
+
+The first four have one sign: an earlier import that no folder of the source continues. The input does not tell a deletion from the others, so the operator decides.
+An option that every later run needed would end up in a scheduled command, and decide for folders that nobody has looked at. The mailbox therefore records each decision until the folder returns,
+in the table of imported files, which needed no new operation. A backup lacks that table, so a restored cluster asks again.
+
+`expunge` exists because the earlier remedy, renaming or deleting the folder here, needs the user's password. It deletes no folder, and keeps what a client has flagged or moved, like any expunge of an import.
+
+A Maildir is refused only if a message to be added has the content of one in the missing folder. Refusing always would stop commands that release 0.1.0 documents, such as the import of a second Maildir.
+The first version compared file ids, but those of an export are equal for two messages with the same UID, size and second.
+
+Still undetectable: a folder that no listing has ever shown, and a virtual folder without one of the three attributes.
 
 ## Time
 

@@ -95,7 +95,14 @@ public record MigrationRoutes(
                         exchange,
                         "unknown_files",
                         Settings.createEnumParser(ImportOptions.UnknownFiles.class),
-                        ImportOptions.UnknownFiles.REFUSE));
+                        ImportOptions.UnknownFiles.REFUSE),
+                getOption(
+                        exchange,
+                        "missing_folders",
+                        Settings.createEnumParser(ImportOptions.MissingFolders.class),
+                        ImportOptions.MissingFolders.REFUSE),
+                ImportOptions.VirtualFolders.REFUSE,
+                /* dropsInvalidFlags= */ false);
     }
 
     private static <T> T getOption(HttpExchange exchange, String name, Settings.ValueParser<T> parser, T defaultValue) {
@@ -110,7 +117,7 @@ public record MigrationRoutes(
         AtomicLong startNanos = new AtomicLong();
         BooleanSupplier mayContinue = () ->
                 startNanos.compareAndSet(0, System.nanoTime()) || System.nanoTime() - startNanos.get() < REQUEST_NANOS;
-        try (ImapSource source = new ImapSource(request.account())) {
+        try (ImapSource source = new ImapSource(request.account(), request.options())) {
             return continueImport(
                     mailbox,
                     request.runId(),

@@ -28,7 +28,7 @@ final class FetchedItems {
     @Nullable
     OffsetDateTime date;
 
-    /** Dovecot's GUID, or the Message-ID field. */
+    /** Dovecot's GUID, or the requested header fields. */
     @Nullable
     String identifier;
 

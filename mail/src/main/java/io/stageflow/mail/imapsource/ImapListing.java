@@ -103,12 +103,14 @@ final class ImapListing implements ImportSource.Listing {
     private static final int BATCH_SIZE_BYTES = 4 << 20;
 
     private final ExaminedFolder folder;
+    private final boolean dropsInvalidFlags;
     private final Consumer<String> onWarning;
     private final NavigableMap<Long, ListedMessage> page = new TreeMap<>();
     private final Map<Long, ByteBuffer> contentsByUid = new HashMap<>();
     private long lastBatchUid;
 
-    ImapListing(ExaminedFolder folder, Consumer<String> onWarning) {
+    ImapListing(ExaminedFolder folder, boolean dropsInvalidFlags, Consumer<String> onWarning) {
+        this.dropsInvalidFlags = dropsInvalidFlags;
         this.folder = folder;
         this.onWarning = onWarning;
     }
@@ -158,7 +160,8 @@ final class ImapListing implements ImportSource.Listing {
         contentsByUid.clear();
         lastBatchUid = 0;
         Set<Long> requestedUids = Set.copyOf(pageUids);
-        String identifierItem = hasGuids() ? "X-GUID" : "BODY.PEEK[HEADER.FIELDS (MESSAGE-ID)]";
+        String identifierItem = hasGuids() ? "X-GUID" : "BODY.PEEK[HEADER.FIELDS (MESSAGE-ID DATE FROM SUBJECT)]";
+        NavigableMap<Long, String> invalidFlagsByUid = new TreeMap<>();
         folder.fetchItems(pageUids, "FLAGS INTERNALDATE RFC822.SIZE " + identifierItem, items -> {
             if (requestedUids.contains(items.uid)
                     && items.sizeBytes >= 0
@@ -168,7 +171,11 @@ final class ImapListing implements ImportSource.Listing {
                 page.put(
                         items.uid,
                         new ListedMessage(
-                                items.uid, items.sizeBytes, items.date, parseFlags(items.flags), items.identifier));
+                                items.uid,
+                                items.sizeBytes,
+                                items.date,
+                                parseFlags(items.flags, flag -> invalidFlagsByUid.put(items.uid, flag)),
+                                items.identifier));
             }
         });
         List<Long> missingUids =
@@ -177,9 +184,19 @@ final class ImapListing implements ImportSource.Listing {
             throw new IOException(
                     "the server sent no flags, date or size for uids=" + ExaminedFolder.formatUids(missingUids));
         }
+        for (Map.Entry<Long, String> entry : invalidFlagsByUid.entrySet()) {
+            String cause = SourceSession.escapeText(
+                    "flag=%s, which is neither a system flag nor an atom of up to 100 characters"
+                            .formatted(entry.getValue()));
+            if (!dropsInvalidFlags) {
+                throw new IOException("uid=%d has %s. Remove it there, or pass --drop-invalid-flags."
+                        .formatted(entry.getKey(), cause));
+            }
+            onWarning.accept("folder=%s loses %s.".formatted(SourceSession.escapeText(folder.name), cause));
+        }
     }
 
-    private FlagSet parseFlags(List<String> names) {
+    private static FlagSet parseFlags(List<String> names, Consumer<String> onInvalidFlag) {
         FlagSet.Builder flags = FlagSet.newBuilder();
         for (String flag : names) {
             int mask = 0;
@@ -191,9 +208,7 @@ final class ImapListing implements ImportSource.Listing {
             } else if (Keywords.isValidName(flag)) {
                 flags.addKeywords(flag);
             } else if (!flag.isEmpty() && !flag.equalsIgnoreCase("\\Recent")) {
-                onWarning.accept(SourceSession.escapeText(
-                        "folder=%s: flag=%s is not imported, because it is not an atom of up to 100 characters."
-                                .formatted(folder.name, flag)));
+                onInvalidFlag.accept(flag);
             }
         }
         return flags.build();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.SpecialUses;
+import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.ImportSource;
 import java.io.IOException;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -54,6 +56,11 @@ public final class ImapSource implements ImportSource, AutoCloseable {
             return attributes.contains(attribute.toLowerCase(Locale.ROOT));
         }
 
+        /** RFC 6154 and RFC 8457. */
+        boolean isVirtual() {
+            return Stream.of("\\All", "\\Flagged", "\\Important").anyMatch(this::hasAttribute);
+        }
+
         String getTargetName() {
             String name = new String(remoteName.getBytes(ISO_8859_1), UTF_8);
             return Folders.convertSourceName(Folders.swapDelimiters(name, delimiter));
@@ -61,7 +68,9 @@ public final class ImapSource implements ImportSource, AutoCloseable {
     }
 
     private final SourceSession session;
+    private final ImportOptions options;
     private final Map<Folder, String> remoteNames = new HashMap<>();
+    private final Set<Folder> virtualFolders = new HashSet<>();
     private final Map<String, Folder> specialUses = new LinkedHashMap<>();
     /** Whether the namespace with each prefix is personal. */
     private final Map<String, Boolean> namespaces = new LinkedHashMap<>();
@@ -70,7 +79,8 @@ public final class ImapSource implements ImportSource, AutoCloseable {
     private Consumer<String> onWarning = _ -> {};
     private @Nullable Boolean hasGuids;
 
-    public ImapSource(ImapAccount account) {
+    public ImapSource(ImapAccount account, ImportOptions options) {
+        this.options = options;
         this.session = new SourceSession(account);
     }
 
@@ -79,8 +89,11 @@ public final class ImapSource implements ImportSource, AutoCloseable {
         this.onWarning = onWarning;
         readNamespaces();
         Map<String, Folder> folders = new LinkedHashMap<>();
-        for (ListEntry entry : listEntries("LIST")) {
-            if (entry.hasAttribute("\\Noselect") || entry.hasAttribute("\\NonExistent")) {
+        List<ListEntry> entries = listEntries("LIST");
+        for (ListEntry entry : entries) {
+            if (entry.hasAttribute("\\Noselect")
+                    || entry.hasAttribute("\\NonExistent")
+                    || (entry.isVirtual() && options.virtualFolders() == ImportOptions.VirtualFolders.SKIP)) {
                 continue;
             }
             Folder folder = new Folder(entry.getTargetName(), "folder=" + SourceSession.escapeText(entry.remoteName()));
@@ -89,12 +102,44 @@ public final class ImapSource implements ImportSource, AutoCloseable {
                 continue;
             }
             remoteNames.put(folder, entry.remoteName());
+            if (entry.isVirtual()) {
+                virtualFolders.add(folder);
+            }
             readSpecialUses(entry, folder);
         }
         if (!folders.containsKey(Folders.INBOX.getName())) {
             throw new IOException("the response to LIST lacks INBOX");
         }
+        reportUnlistedFolders(entries, onError);
         return List.copyOf(folders.values());
+    }
+
+    /** Only a subscription can name a folder that LIST omits. Some servers ignore the case of names. */
+    private void reportUnlistedFolders(List<ListEntry> listedEntries, Consumer<String> onError) throws IOException {
+        Set<String> listedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        listedEntries.forEach(entry -> listedNames.add(entry.getTargetName()));
+        for (ListEntry entry : listEntries("LSUB")) {
+            if (!listedNames.contains(entry.getTargetName()) && hasMessages(entry)) {
+                onError.accept("folder=%s exists, but LIST omits it. Make it visible there, or unsubscribe from it."
+                        .formatted(SourceSession.escapeText(entry.remoteName())));
+            }
+        }
+    }
+
+    private boolean hasMessages(ListEntry entry) throws IOException {
+        try {
+            return !readStatus(entry.remoteName(), "MESSAGES")
+                    .getOrDefault("MESSAGES", "0")
+                    .equals("0");
+        } catch (RejectedException _) {
+            // A subscription outlasts its folder.
+            return false;
+        }
+    }
+
+    @Override
+    public boolean isVirtual(Folder folder) {
+        return virtualFolders.contains(folder);
     }
 
     private void readSpecialUses(ListEntry entry, Folder folder) {
@@ -107,9 +152,6 @@ public final class ImapSource implements ImportSource, AutoCloseable {
         }
         if (entry.hasAttribute(SpecialUses.JUNK) && !folder.name().equals(Folders.JUNK.getName())) {
             reportWarning(folder.location() + " loses \\Junk, because spam is delivered to folder=Junk here.");
-        }
-        if (entry.hasAttribute("\\All") || entry.hasAttribute("\\Flagged")) {
-            reportWarning(folder.location() + " shows messages of other folders. Here it holds copies of them.");
         }
     }
 
@@ -221,7 +263,9 @@ public final class ImapSource implements ImportSource, AutoCloseable {
     @Override
     public Listing openListing(Folder folder) throws IOException {
         return new ImapListing(
-                new ExaminedFolder(session, getRemoteName(folder), readIdentity(folder)), this::reportWarning);
+                new ExaminedFolder(session, getRemoteName(folder), readIdentity(folder)),
+                options.dropsInvalidFlags(),
+                this::reportWarning);
     }
 
     private String getRemoteName(Folder folder) {

@@ -11,9 +11,19 @@ import java.util.function.Consumer;
 /** Refuses an import whose result depends on what only the operator knows, unless an option says that. */
 record ImportApproval(MailboxClient client, ImportOptions options, ImportRun run) {
     private static final String CONFLICT_REMEDY = """
-            The source was restored or is an older copy, or clients expunged these messages before this cluster's upgrade or restore. Use a current source, or pass one of:
+            The source was restored or is an older copy, its folders have swapped names, or clients expunged these messages before this cluster's upgrade or restore. Use a current source, or pass one of:
               --unknown-files import: adds them, even if a client has expunged them or another folder keeps a copy
               --unknown-files skip: never adds them, and keeps every message that the source lacks now""";
+
+    private static final String MISSING_FOLDER_REMEDY = """
+            The source has deleted, renamed or recreated such a folder, or does not list it. Make it visible there, or pass one of:
+              --missing-folders keep: keeps its messages here, even if they are imported into another folder too
+              --missing-folders expunge: expunges its imported messages here, after the other folders are imported""";
+
+    private static final String VIRTUAL_FOLDER_REMEDY = """
+            Pass one of:
+              --virtual-folders copy: stores its messages a second time
+              --virtual-folders skip: omits it, including the messages that are in no other folder, such as Gmail's archived ones""";
 
     /** Follows the comparison of all folders, and precedes every visible change of the mailbox. */
     void approveRun(Consumer<String> onWarning) throws IOException {
@@ -28,6 +38,18 @@ record ImportApproval(MailboxClient client, ImportOptions options, ImportRun run
                                     run.undecidedNames.size(),
                                     run.undecidedNames.iterator().next()));
         }
+        if (!run.virtualNames.isEmpty() && options.virtualFolders() == ImportOptions.VirtualFolders.REFUSE) {
+            run.virtualNames.forEach(
+                    name -> causes.add("folder=%s shows the messages of other folders.".formatted(name)));
+            causes.add(VIRTUAL_FOLDER_REMEDY);
+        }
+        if (!run.missingImports.isEmpty() && options.missingFolders() == ImportOptions.MissingFolders.REFUSE) {
+            run.missingImports.forEach(
+                    missing -> causes.add("folder=%s%s is from an earlier import, and not in the source now."
+                            .formatted(
+                                    missing.name(), missing.isDeleted() ? ", which a client has deleted here," : "")));
+            causes.add(MISSING_FOLDER_REMEDY);
+        }
         if (!conflicts.isEmpty()) {
             boolean isSupported = new ImportedFileClient(client, 0).isSupported();
             if (!isSupported || options.unknownFiles() == UnknownFiles.REFUSE) {
@@ -36,6 +58,7 @@ record ImportApproval(MailboxClient client, ImportOptions options, ImportRun run
             }
         }
         if (!causes.isEmpty()) {
+            causes.addAll(0, run.errors);
             throw new IOException("The import is refused, and has changed no message.\n" + String.join("\n", causes));
         }
         if (!conflicts.isEmpty()) {

@@ -2,10 +2,13 @@ package io.stageflow.mail.maildir;
 
 import io.stageflow.mail.maildir.ImportSource.Folder;
 import io.stageflow.mail.maildir.ImportSource.Identity;
+import io.stageflow.mail.maildir.MissingImports.MissingImport;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +29,19 @@ public final class ImportRun {
     final Map<Folder, SourceComparison> comparisons = new LinkedHashMap<>();
     /** The names of the folders whose first import needs a choice of UIDVALIDITY. */
     final Set<String> undecidedNames = new LinkedHashSet<>();
+    /** The names of the views of other folders whose first import needs a decision. */
+    final Set<String> virtualNames = new LinkedHashSet<>();
+    /** The ids of the folders here that continue each source folder, or would if that had not failed. */
+    final Map<Folder, Set<Integer>> matchedFolderIds = new HashMap<>();
+    /** Those to which {@link ImportOptions#missingFolders} applies, until it has been applied. */
+    final List<MissingImport> missingImports = new ArrayList<>();
 
     @Nullable
     MessageMatcher matcher;
     /** Whether the comparisons permit changes of the mailbox. */
     boolean isApproved;
+    /** The source's folders at the approval. */
+    List<Folder> approvedFolders = List.of();
 
     final Map<Folder, Integer> targetFolderIds = new HashMap<>();
     final Set<String> subscribedNames = new HashSet<>();

@@ -106,6 +106,11 @@ public interface ImportSource {
         return Map.of();
     }
 
+    /** Whether the listed {@code folder} shows the messages of other folders. */
+    default boolean isVirtual(Folder folder) {
+        return false;
+    }
+
     /** Returns the explanation and the remedy for a folder whose target has imported from another folder. */
     String describeOtherSource();
 
@@ -114,7 +119,10 @@ public interface ImportSource {
         return "";
     }
 
-    /** Whether a folder is imported anew although it may be an imported one with another name or UIDVALIDITY. */
+    /**
+     * Whether a folder is imported anew although it may be an imported one with another name or UIDVALIDITY, unless the
+     * content of one of its messages proves that.
+     */
     boolean permitsAmbiguousFolders();
 
     default void importScripts(

@@ -7,6 +7,7 @@ import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.client.ImportCommands;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.maildir.ImportSource.Folder;
+import io.stageflow.mail.maildir.MissingImports.MissingImport;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.ImportProgress;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -101,10 +103,37 @@ final class ImportTargets {
                 }
             } else if (guid.isEmpty() && !sourcesByName.containsKey(getSourceName(entry))) {
                 throw new IOException(
-                        "it may be the renamed source of folder=%s, which has the same UIDVALIDITY. If so, give that folder the same name here. Otherwise delete it here."
+                        "it may be the renamed source of folder=%s, which has the same UIDVALIDITY. If so, give that folder the same name here, or pass --missing-folders."
                                 .formatted(name));
             }
         }
+    }
+
+    /** Returns the ids of the folders that have imported from a folder named {@code sourceName}. */
+    Set<Integer> listFolderIds(String sourceName, Predicate<ImportProgress> filter) {
+        return progressByFolder.entrySet().stream()
+                .filter(entry -> getSourceName(entry).equals(sourceName) && filter.test(entry.getValue()))
+                .map(entry -> entry.getKey().getFolderId())
+                .collect(Collectors.toSet());
+    }
+
+    /**
+     * Returns the imported folders outside {@code matchedFolderIds}, and the deleted ones whose source name is gone.
+     */
+    List<MissingImport> listMissingImports(Set<Integer> matchedFolderIds) {
+        return Stream.concat(
+                        progressByFolder.entrySet().stream()
+                                .filter(entry -> !matchedFolderIds.contains(
+                                        entry.getKey().getFolderId()))
+                                .map(entry -> new MissingImport(
+                                        entry.getKey().getFolderId(),
+                                        entry.getKey().getName(),
+                                        entry.getValue())),
+                        deletedImports.stream()
+                                .filter(progress -> progress.getLastSourceUid() > 0
+                                        && !sourcesByName.containsKey(progress.getSourceName()))
+                                .map(progress -> new MissingImport(0, progress.getSourceName(), progress)))
+                .toList();
     }
 
     private Optional<FolderEntry> findFolderOfFormerName(ImportProgress source, String guid) throws IOException {
@@ -170,7 +199,7 @@ final class ImportTargets {
      * Returns an unused name for the renamed {@code source}, whose former name may have a retention period. An imported
      * folder whose source has left the name releases it. If another folder has it, the result has a suffix.
      */
-    private String resolveNameConflict(ImportProgress source, Consumer<String> onWarning) {
+    String resolveNameConflict(ImportProgress source, Consumer<String> onWarning) {
         String name = source.getSourceName();
         FolderEntry conflictingFolder = client.findFolder(name).orElse(null);
         if (conflictingFolder == null) {
@@ -306,11 +335,6 @@ final class ImportTargets {
                 && (!hasSameOrigin(progress, source)
                         || (!progress.getSourceName().equals(source.getSourceName())
                                 && sourcesByName.containsKey(progress.getSourceName())));
-    }
-
-    /** Returns the folders that had imported from a source before this call. */
-    List<FolderEntry> listImportedFolders() {
-        return List.copyOf(progressByFolder.keySet());
     }
 
     private void readProgress() {

@@ -19,6 +19,7 @@ import io.stageflow.mail.mailbox.client.MessageUploads;
 import io.stageflow.mail.maildir.ImportSource.Folder;
 import io.stageflow.mail.maildir.ImportSource.Identity;
 import io.stageflow.mail.maildir.ImportSource.Listing;
+import io.stageflow.mail.maildir.MissingImports.MissingImport;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One call of an import. */
@@ -111,9 +113,12 @@ public final class MailboxImporter {
             if (!Set.copyOf(folders).containsAll(source.listFolders(_ -> {}, run.errors::add))) {
                 return createProgress(/* isComplete= */ false);
             }
+            findMissingImports(source, targets, folders);
             run.matcher = null;
             new ImportApproval(client, options, run).approveRun(warnings::add);
+            run.approvedFolders = folders;
         }
+        requireApprovedFolders(folders);
         for (Folder folder : targets.orderSources(folders)) {
             if (!run.finishedFolders.contains(folder)
                     && (!importFolderOnce(source, targets, folder) || mustStopAfterFolder())) {
@@ -147,9 +152,7 @@ public final class MailboxImporter {
             }
         }
         source.getSpecialUses().forEach(this::assignSpecialUse);
-        if (run.errors.isEmpty()) {
-            reportRemovedFolders(targets);
-        }
+        applyMissingFolderDecision();
         source.importScripts(new FilterClient(client), canSend, warnings::add, run.errors::add);
         TransferProgress progress = createProgress(/* isComplete= */ true);
         if (!run.errors.isEmpty()) {
@@ -162,14 +165,90 @@ public final class MailboxImporter {
         return progress;
     }
 
+    /** A folder that has left the list between two calls may be in it under a name that was never compared. */
+    private void requireApprovedFolders(List<Folder> folders) throws IOException {
+        Set<Folder> listedFolders = Set.copyOf(folders);
+        for (Folder folder : run.approvedFolders) {
+            if (!listedFolders.contains(folder)) {
+                throw new IOException(folder.location() + " was renamed or deleted during this run. Import again.");
+            }
+        }
+    }
+
+    /** Sets {@link ImportRun#missingImports} to those that could make this run omit, duplicate or expunge mail. */
+    private void findMissingImports(ImportSource source, ImportTargets targets, List<Folder> folders)
+            throws IOException, InterruptedException {
+        var missingImports = new MissingImports(
+                client,
+                targets.listMissingImports(folders.stream()
+                        .flatMap(folder -> run.matchedFolderIds.getOrDefault(folder, Set.of()).stream())
+                        .collect(Collectors.toSet())));
+        missingImports.deleteObsoleteDecisions();
+        boolean hasNewFolder = !run.comparisons.keySet().containsAll(folders);
+        run.missingImports.clear();
+        for (MissingImport missing : missingImports.listUndecided()) {
+            if (source.permitsAmbiguousFolders()) {
+                if (!missing.isDeleted() && hasMovedMessage(source, folders, missing)) {
+                    run.missingImports.add(missing);
+                } else if (!missing.isDeleted()) {
+                    reportKeptFolder(missing);
+                }
+            } else if (!missing.isDeleted() || hasNewFolder) {
+                run.missingImports.add(missing);
+            } else {
+                // Both sides have deleted the folder.
+                MissingImports.recordDecisions(client, List.of(missing));
+            }
+        }
+    }
+
+    /** Whether this run would add a message of {@code missing} to another folder, or an interrupted one has. */
+    private boolean hasMovedMessage(ImportSource source, List<Folder> folders, MissingImport missing)
+            throws IOException, InterruptedException {
+        for (Folder folder : folders) {
+            if (run.finishedFolders.contains(folder) || folder.name().equals(missing.name())) {
+                continue;
+            }
+            SourceComparison comparison = run.comparisons.get(folder);
+            long previousUid = comparison == null || options.missingFolders() == ImportOptions.MissingFolders.EXPUNGE
+                    ? 0
+                    : comparison.getLastImportedUid();
+            if (!openListing(source, folder)
+                    .visitMessages(
+                            previousUid,
+                            (_, file) -> file == null || !getMatcher().hasCopy(missing.folderId(), file))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void applyMissingFolderDecision() {
+        for (MissingImport missing : run.missingImports) {
+            if (!missing.isDeleted() && options.missingFolders() == ImportOptions.MissingFolders.KEEP) {
+                reportKeptFolder(missing);
+            } else if (!missing.isDeleted()
+                    && !applyExpunges(
+                            SourceChanges.createRemoval(client, missing.folderId()),
+                            missing.name(),
+                            missing.progress())) {
+                continue;
+            }
+            MissingImports.recordDecisions(client, List.of(missing));
+        }
+        run.missingImports.clear();
+    }
+
     /** Returns false if the call must end. A folder that fails is not imported. */
     private boolean compareFolder(ImportSource source, ImportTargets targets, Folder folder)
             throws InterruptedException {
+        run.matchedFolderIds.put(folder, targets.listFolderIds(folder.name(), _ -> true));
         try {
             Identity identity = recordIdentity(folder, source.readIdentity(folder));
             ImportProgress origin = describeSource(folder.name(), identity);
             Optional<ImportTargets.EarlierImport> earlierImport = targets.findEarlierImport(origin, identity.guid());
             if (earlierImport.isPresent()) {
+                run.matchedFolderIds.put(folder, Set.of(earlierImport.get().folderId()));
                 Listing listing = openListing(source, folder);
                 SourceComparison comparison = new SourceComparison(
                         folder.name(),
@@ -181,7 +260,16 @@ public final class MailboxImporter {
                 }
                 run.comparisons.put(folder, comparison);
             } else {
-                if (!source.permitsAmbiguousFolders()) {
+                run.matchedFolderIds.put(
+                        folder,
+                        targets.listFolderIds(folder.name(), progress -> !targets.hasOtherSource(progress, origin)));
+                if (source.isVirtual(folder)) {
+                    run.virtualNames.add(folder.name());
+                }
+                // Two imports of a folder with a GUID would share their record of files, so no decision permits that.
+                if (!source.permitsAmbiguousFolders()
+                        && (options.missingFolders() == ImportOptions.MissingFolders.REFUSE
+                                || !identity.guid().isEmpty())) {
                     targets.requireNewSource(origin);
                 }
                 if (options.uidValidity() == ImportOptions.UidValidity.AUTO && keepsUidValidity(identity)) {
@@ -412,6 +500,12 @@ public final class MailboxImporter {
         } else if (earlierTarget.isEmpty()) {
             earlierTarget = targets.followSourceRename(origin, guid, warnings::add);
         }
+        if (earlierTarget.isEmpty()
+                && run.missingImports.stream()
+                        .anyMatch(missing ->
+                                !missing.isDeleted() && missing.name().equals(name))) {
+            targets.resolveNameConflict(origin, warnings::add);
+        }
         String targetName = earlierTarget.map(FolderEntry::getName).orElse(name);
         if (!targetName.equals(name)) {
             warnings.add(
@@ -457,22 +551,29 @@ public final class MailboxImporter {
                 comparison == null ? SequenceSets.createRange(1, Long.MAX_VALUE) : comparison.listedUids;
         SourceChanges changes = new SourceChanges(client, folderId, listing, retainedUids);
         changes.applyFlags();
+        applyExpunges(changes, folder.name(), describeSource(folder.name(), listing.getIdentity()));
+    }
+
+    /** Returns false if the expunges must wait for a later run. */
+    private boolean applyExpunges(SourceChanges changes, String name, ImportProgress origin) {
         long expungeCount = changes.countExpunges();
         if (run.errors.isEmpty() && (run.hasSourceMessages || expungeCount == 0)) {
-            changes.applyExpunges(openRecords(describeSource(folder.name(), listing.getIdentity())));
+            changes.applyExpunges(openRecords(origin));
             if (expungeCount > 0) {
-                warnings.add("folder=%s: expunged %d messages that have left the source."
-                        .formatted(folder.name(), expungeCount));
+                warnings.add(
+                        "folder=%s: expunged %d messages that have left the source.".formatted(name, expungeCount));
             }
-        } else if (expungeCount > 0) {
+            return true;
+        }
+        if (expungeCount > 0) {
             // Without any file, the old server's mailbox was probably emptied after the migration.
             run.errors.add(
                     run.hasSourceMessages
                             ? "folder=%s keeps %d messages that have left it, because they may be in a folder that has failed."
-                                    .formatted(folder.name(), expungeCount)
-                            : "The source has no message left, so folder=%s keeps its messages."
-                                    .formatted(folder.name()));
+                                    .formatted(name, expungeCount)
+                            : "The source has no message left, so folder=%s keeps its messages.".formatted(name));
         }
+        return false;
     }
 
     private void assignSpecialUse(String attribute, Folder folder) {
@@ -493,13 +594,9 @@ public final class MailboxImporter {
         }
     }
 
-    private void reportRemovedFolders(ImportTargets targets) {
-        for (FolderEntry folder : targets.listImportedFolders()) {
-            if (!run.targetFolderIds.containsValue(folder.getFolderId())) {
-                warnings.add("folder=%s is from an earlier import and not in this source. It is kept."
-                        .formatted(folder.getName()));
-            }
-        }
+    private void reportKeptFolder(MissingImport missing) {
+        warnings.add(
+                "folder=%s is from an earlier import and not in this source. It is kept.".formatted(missing.name()));
     }
 
     /** Returns false if the call must end. */

@@ -19,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /**
@@ -35,6 +37,9 @@ final class MessageMatcher {
     private final Map<SourceUid, Candidate> importedMessages = new HashMap<>();
     /** The messages without a source UID. They include the imported ones that a client has flagged or moved. */
     private final Map<Long, List<Candidate>> otherMessagesBySize = new HashMap<>();
+
+    /** For the folders that {@link #hasCopy} has searched. */
+    private final Map<Integer, Map<Long, List<Candidate>>> messagesByFolderAndSize = new HashMap<>();
 
     private final Map<Candidate, byte[]> digests = new HashMap<>();
 
@@ -83,6 +88,23 @@ final class MessageMatcher {
             candidates.add(own);
         }
         candidates.addAll(otherMessagesBySize.getOrDefault(sizeBytes, List.of()));
+        return hasContent(candidates, file);
+    }
+
+    /** Whether any message of {@code folderId} has the content of {@code file}. */
+    boolean hasCopy(int folderId, ImportSource.Message file) throws IOException {
+        Map<Long, List<Candidate>> messagesBySize = messagesByFolderAndSize.computeIfAbsent(
+                folderId,
+                _ -> Stream.concat(
+                                importedMessages.values().stream(),
+                                otherMessagesBySize.values().stream().flatMap(List::stream))
+                        .filter(candidate -> candidate.folderId() == folderId)
+                        .collect(Collectors.groupingBy(Candidate::sizeBytes)));
+        return !messagesBySize.isEmpty()
+                && hasContent(messagesBySize.getOrDefault(file.readSizeBytes(), List.of()), file);
+    }
+
+    private boolean hasContent(List<Candidate> candidates, ImportSource.Message file) throws IOException {
         if (candidates.isEmpty()) {
             return false;
         }

@@ -33,17 +33,28 @@ final class SourceChanges {
     /** The source UIDs that are not known to be expunged. */
     private final SequenceSet presentUids;
 
-    /** The messages of {@code retainedUids}, which are source UIDs, are not expunged. */
-    SourceChanges(MailboxClient client, int folderId, ImportSource.Listing source, SequenceSet retainedUids)
-            throws IOException, InterruptedException {
+    private SourceChanges(MailboxClient client, int folderId, SequenceSet presentUids) {
         this.client = new MailboxClient(
                 client.keyedClient(),
                 client.mailbox(),
                 client.readState(folderId).getUidValidity());
         this.folderId = folderId;
+        this.presentUids = presentUids;
+    }
+
+    /** Returns the changes of a folder whose source has no message left. */
+    static SourceChanges createRemoval(MailboxClient client, int folderId) {
+        SourceChanges changes = new SourceChanges(client, folderId, new SequenceSet());
+        changes.compareMessages(new long[0], List.of());
+        return changes;
+    }
+
+    /** The messages of {@code retainedUids}, which are source UIDs, are not expunged. */
+    SourceChanges(MailboxClient client, int folderId, ImportSource.Listing source, SequenceSet retainedUids)
+            throws IOException, InterruptedException {
+        this(client, folderId, retainedUids.copy());
         Map<FlagSet, Integer> flagIndexes = new LinkedHashMap<>();
         LongStream.Builder entries = LongStream.builder();
-        presentUids = retainedUids.copy();
         presentUids.addRange(source.getIdentity().lastUid() + 1, Long.MAX_VALUE);
         source.visitMessages(0, (uid, message) -> {
             presentUids.add(uid);

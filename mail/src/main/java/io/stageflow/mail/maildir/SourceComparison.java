@@ -83,6 +83,10 @@ final class SourceComparison {
         return isComplete;
     }
 
+    long getLastImportedUid() {
+        return earlierImport.lastSourceUid();
+    }
+
     /** Returns one text for each sign that the source went backwards. */
     List<String> listConflicts() {
         List<String> conflicts = new ArrayList<>();

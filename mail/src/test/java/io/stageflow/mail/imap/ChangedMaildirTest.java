@@ -63,6 +63,22 @@ class ChangedMaildirTest {
     }
 
     @Test
+    void importRefusesAMessageOfADeletedFolderInAnotherOne() throws Exception {
+        writeFolder(".Work", 8, 1);
+        importMaildir();
+        Files.move(maildir.resolve(".Work"), directory.resolve("deleted"));
+        assertThat(importMaildir()).isZero();
+        writeFolder(".Old", 9, 1);
+
+        assertRefusal("folder=Work", "--missing-folders");
+        assertThat(importMaildir(TestImportOptions.createOptions(ImportOptions.MissingFolders.EXPUNGE)))
+                .isOne();
+        assertThat(importMaildir()).isZero();
+        assertMessageCount("Old", 1);
+        assertMessageCount("Work", 0);
+    }
+
+    @Test
     void importRevertsItsOwnExpungeButNotThatOfAClient() throws Exception {
         importMaildir();
         writeFolder("", 7, 4);
@@ -193,7 +209,9 @@ class ChangedMaildirTest {
         Files.move(maildir.resolve(".Trash"), maildir.resolve(".Archive"));
         writeFolder(".Trash", 10, 1, 2, 3);
 
-        assertThat(importMaildir()).isEqualTo(3);
+        assertRefusal("folder=Archive", "--missing-folders");
+        assertThat(importMaildir(TestImportOptions.createOptions(ImportOptions.MissingFolders.KEEP)))
+                .isEqualTo(3);
         assertThat(importMaildir()).isZero();
         assertMessageCount("Archive", 1);
         assertMessageCount("Archive-9", 2);
@@ -366,7 +384,7 @@ class ChangedMaildirTest {
     }
 
     private long importMaildir(UnknownFiles decision) throws Exception {
-        return importMaildir(new ImportOptions(UidValidity.KEEP, false, decision));
+        return importMaildir(TestImportOptions.createOptions(decision));
     }
 
     private long importMaildir(ImportOptions options) throws Exception {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.mail.imapsource.ImapAccount;
 import io.stageflow.mail.imapsource.ImapSource;
+import io.stageflow.mail.maildir.ImportOptions;
+import io.stageflow.mail.maildir.ImportOptions.MissingFolders;
 import io.stageflow.mail.maildir.ImportOptions.UidValidity;
+import io.stageflow.mail.maildir.ImportOptions.VirtualFolders;
 import io.stageflow.mail.maildir.ImportRun;
 import io.stageflow.mail.maildir.MailboxImporter;
 import io.stageflow.mail.maildir.TransferProgress;
@@ -36,6 +39,7 @@ class ImapSourceTest {
     private ImapFixture.Client targetClient;
     private FaultyImapProxy proxy;
     private int messageCount;
+    private ImportOptions options = TestImportOptions.createOptions(UidValidity.KEEP, false);
 
     @BeforeEach
     void startServers() throws IOException {
@@ -175,6 +179,155 @@ class ImapSourceTest {
         assertThat(importMailbox().messageCount()).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesARenameWithANewUidValidityUntilTheOperatorDecides(boolean expunges) throws Exception {
+        importMailbox();
+        moveWorkTo("Old");
+        assertThatThrownBy(this::importMailbox).hasMessageContainingAll("folder=Work", "--missing-folders");
+        assertThat(listTargetFolders()).doesNotContain("Old");
+
+        importMailbox(TestImportOptions.createOptions(expunges ? MissingFolders.EXPUNGE : MissingFolders.KEEP));
+        assertThat(importMailbox().messageCount()).isZero();
+        importMailbox(TestImportOptions.createOptions(MissingFolders.EXPUNGE));
+
+        assertThat(readFolder(targetClient, "Old")).isEqualTo(readFolder(sourceClient, "Old"));
+        assertThat(readFolder(targetClient, "Work").contains("Subject: s4")).isEqualTo(!expunges);
+    }
+
+    @Test
+    void refusesARenamedFolderWhoseNameIsReused() throws Exception {
+        importMailbox();
+        sourceClient.runCommand("RENAME Work Old");
+        sourceClient.runCommand("CREATE Work");
+        appendMessage("Work");
+        assertThatThrownBy(this::importMailbox).hasMessageContaining("folder=Work");
+        assertThat(listTargetFolders()).doesNotContain("Old");
+
+        importMailbox(TestImportOptions.createOptions(MissingFolders.EXPUNGE));
+
+        assertThat(importMailbox().messageCount()).isZero();
+        assertSameFolders();
+        assertThat(readFolder(targetClient, "Old")).contains("Subject: s4");
+        String formerFolder = listTargetFolders().replaceFirst("(?s).*(Work-\\d+).*", "$1");
+        assertThat(targetClient.runCommand("STATUS " + formerFolder + " (MESSAGES)"))
+                .contains("MESSAGES 0");
+    }
+
+    @Test
+    void refusesARenameBetweenTheCallsOfARun() throws Exception {
+        importMailbox();
+        appendMessage("INBOX");
+        appendMessage("INBOX");
+        ImportRun run = new ImportRun();
+        BooleanSupplier mayContinue =
+                () -> proxy.commands.stream().noneMatch(command -> command.contains("BODY.PEEK[]"));
+        proxy.commands.clear();
+        try (ImapSource account = new ImapSource(createAccount(""), options)) {
+            assertThat(new MailboxImporter(target.runtime, ImapFixture.USER, options, mayContinue, run)
+                            .importMailbox(account)
+                            .isComplete())
+                    .isFalse();
+        }
+        sourceClient.runCommand("RENAME Work Old");
+        try (ImapSource account = new ImapSource(createAccount(""), options)) {
+            var importer = new MailboxImporter(target.runtime, ImapFixture.USER, options, () -> true, run);
+            assertThatThrownBy(() -> importer.importMailbox(account)).hasMessageContaining("folder=Work");
+        }
+        assertThat(listTargetFolders()).doesNotContain("Old");
+    }
+
+    @Test
+    void refusesTheRenameOfAFolderThatWasDeletedHere() throws Exception {
+        importMailbox();
+        targetClient.runCommand("DELETE Work");
+        sourceClient.runCommand("RENAME Work Old");
+        assertThatThrownBy(this::importMailbox).hasMessageContainingAll("folder=Work", "--missing-folders");
+        assertThat(listTargetFolders()).doesNotContain("Old");
+        assertThat(importMailbox(TestImportOptions.createOptions(MissingFolders.KEEP))
+                        .messageCount())
+                .isOne();
+    }
+
+    @Test
+    void acceptsAFolderThatWasDeletedOnBothSides() throws Exception {
+        importMailbox();
+        targetClient.runCommand("DELETE Work");
+        sourceClient.runCommand("DELETE Work");
+        importMailbox();
+        sourceClient.runCommand("CREATE New");
+        appendMessage("New");
+        assertThat(importMailbox().messageCount()).isOne();
+    }
+
+    @Test
+    void refusesSwappedNamesWithOneUidValidity() throws Exception {
+        proxy.filter = (_, response) -> response.replaceAll("UIDVALIDITY \\d+", "UIDVALIDITY 1");
+        sourceClient.runCommand("CREATE Home");
+        appendMessage("Home");
+        importMailbox();
+        sourceClient.runCommand("RENAME Work Temporary");
+        sourceClient.runCommand("RENAME Home Work");
+        sourceClient.runCommand("RENAME Temporary Home");
+        assertThatThrownBy(this::importMailbox).hasMessageContainingAll("has changed no message", "swapped");
+        assertThat(readFolder(targetClient, "Work")).contains("Subject: s4");
+    }
+
+    @Test
+    void expungesNothingWhileAFolderIsMissingFromTheList() throws Exception {
+        importMailbox();
+        sourceClient.runCommand("MOVE 1 Work");
+        proxy.filter = (_, response) -> response.matches("(?s)\\* LIST.*Work.*") ? "" : response;
+        assertThatThrownBy(this::importMailbox).hasMessageContaining("folder=Work");
+        assertThat(readFolder(targetClient, "INBOX")).contains("Subject: s1");
+
+        importMailbox(TestImportOptions.createOptions(MissingFolders.KEEP));
+        var omittingFilter = proxy.filter;
+        proxy.filter = (_, response) -> response;
+        importMailbox();
+        assertSameFolders();
+        proxy.filter = omittingFilter;
+        assertThatThrownBy(this::importMailbox).hasMessageContaining("--missing-folders");
+    }
+
+    @Test
+    void reportsASubscribedFolderThatIsMissingFromTheFirstList() throws Exception {
+        sourceClient.runCommand("SUBSCRIBE Work");
+        proxy.filter = (_, response) -> response.matches("(?s)\\* LIST.*Work.*") ? "" : response;
+        assertThatThrownBy(this::importMailbox).hasMessageContaining("folder=Work exists, but LIST omits it");
+        sourceClient.runCommand("DELETE Work");
+        assertThat(importMailbox().isComplete()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\\All", "\\Flagged", "\\Important"})
+    void refusesAVirtualFolderUntilTheOperatorDecides(String attribute) throws Exception {
+        proxy.filter = (_, response) ->
+                response.matches("(?s)\\* LIST.*Work.*") ? "* LIST (" + attribute + ") \"/\" Work\r\n" : response;
+        assertThatThrownBy(this::importMailbox).hasMessageContainingAll("folder=Work", "--virtual-folders");
+        assertThat(importMailbox(TestImportOptions.createOptions(VirtualFolders.SKIP, false))
+                        .messageCount())
+                .isEqualTo(3);
+        assertThat(listTargetFolders()).doesNotContain("Work");
+        assertThat(importMailbox(TestImportOptions.createOptions(VirtualFolders.COPY, false))
+                        .messageCount())
+                .isOne();
+        appendMessage("Work");
+        importMailbox();
+        assertSameFolders();
+    }
+
+    @Test
+    void dropsAnInvalidFlagOnlyOnRequest() throws Exception {
+        proxy.filter = (command, response) -> command.contains("RFC822.SIZE") && response.contains("UID 2 ")
+                ? response.replace("\\Seen", "\\Seen \\Phishing")
+                : response;
+        assertThatThrownBy(this::importMailbox)
+                .hasMessageContainingAll("uid=2", "flag=\\Phishing", "--drop-invalid-flags");
+        importMailbox(TestImportOptions.createOptions(VirtualFolders.REFUSE, true));
+        assertSameFolders();
+    }
+
     @Test
     void continuesInCallsOfOneMessage() throws Exception {
         assertThat(importInCalls(() -> {
@@ -204,7 +357,7 @@ class ImapSourceTest {
         Path certificateFile = directory.resolve("server.pem");
         Certificates.createLoopbackCertificate(certificateFile, directory.resolve("server.key"));
         proxy.filter = (_, response) -> response.replace(" STARTTLS", "");
-        try (ImapSource account = new ImapSource(createAccount(Files.readString(certificateFile)))) {
+        try (ImapSource account = new ImapSource(createAccount(Files.readString(certificateFile)), options)) {
             assertThatThrownBy(() -> account.listFolders(_ -> {}, _ -> {}))
                     .hasMessageContaining("does not offer STARTTLS");
         }
@@ -226,19 +379,38 @@ class ImapSourceTest {
         return importInCalls(() -> () -> true);
     }
 
+    /** Passes {@code decision} to this run only. */
+    private TransferProgress importMailbox(ImportOptions decision) throws IOException, InterruptedException {
+        ImportOptions defaults = options;
+        options = decision;
+        try {
+            return importMailbox();
+        } finally {
+            options = defaults;
+        }
+    }
+
+    /** Renames Work as a server does that assigns a new UIDVALIDITY. */
+    private void moveWorkTo(String name) throws IOException {
+        sourceClient.runCommand("CREATE " + name);
+        sourceClient.runCommand("SELECT Work");
+        sourceClient.runCommand("MOVE 1:* " + name);
+        sourceClient.runCommand("SELECT INBOX");
+        sourceClient.runCommand("DELETE Work");
+    }
+
+    private String listTargetFolders() throws IOException {
+        return targetClient.runCommand("LIST \"\" *");
+    }
+
     /** Returns the result of the last call. */
     private TransferProgress importInCalls(Supplier<BooleanSupplier> startCall)
             throws IOException, InterruptedException {
         ImportRun run = new ImportRun();
         TransferProgress progress;
         do {
-            try (ImapSource account = new ImapSource(createAccount(""))) {
-                progress = new MailboxImporter(
-                                target.runtime,
-                                ImapFixture.USER,
-                                TestImportOptions.createOptions(UidValidity.KEEP, false),
-                                startCall.get(),
-                                run)
+            try (ImapSource account = new ImapSource(createAccount(""), options)) {
+                progress = new MailboxImporter(target.runtime, ImapFixture.USER, options, startCall.get(), run)
                         .importMailbox(account);
             }
         } while (!progress.isComplete());

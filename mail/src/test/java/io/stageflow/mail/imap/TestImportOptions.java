@@ -1,8 +1,10 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.mail.maildir.ImportOptions;
+import io.stageflow.mail.maildir.ImportOptions.MissingFolders;
 import io.stageflow.mail.maildir.ImportOptions.UidValidity;
 import io.stageflow.mail.maildir.ImportOptions.UnknownFiles;
+import io.stageflow.mail.maildir.ImportOptions.VirtualFolders;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -17,6 +19,21 @@ final class TestImportOptions {
     }
 
     static ImportOptions createOptions(UidValidity uidValidity, boolean assumesExpunges) {
-        return new ImportOptions(uidValidity, assumesExpunges, UnknownFiles.REFUSE);
+        return new ImportOptions(
+                uidValidity, assumesExpunges, UnknownFiles.REFUSE, MissingFolders.REFUSE, VirtualFolders.REFUSE, false);
+    }
+
+    static ImportOptions createOptions(UnknownFiles decision) {
+        return new ImportOptions(
+                UidValidity.KEEP, false, decision, MissingFolders.REFUSE, VirtualFolders.REFUSE, false);
+    }
+
+    static ImportOptions createOptions(MissingFolders decision) {
+        return new ImportOptions(UidValidity.KEEP, false, UnknownFiles.REFUSE, decision, VirtualFolders.REFUSE, false);
+    }
+
+    static ImportOptions createOptions(VirtualFolders decision, boolean dropsInvalidFlags) {
+        return new ImportOptions(
+                UidValidity.KEEP, false, UnknownFiles.REFUSE, MissingFolders.REFUSE, decision, dropsInvalidFlags);
     }
 }

@@ -6,6 +6,7 @@ import io.stageflow.mail.application.MigrationRoutes;
 import io.stageflow.mail.imapsource.ImapAccount;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.server.config.Json;
+import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
 import io.stageflow.server.tls.Certificates;
 import java.io.IOException;
@@ -16,10 +17,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
 /** The options of {@code mailbox import} for an IMAP server. No error message repeats a password. */
 final class ImapSourceOptions {
+    static final class VirtualFoldersConverter implements ITypeConverter<ImportOptions.VirtualFolders> {
+        @Override
+        public ImportOptions.VirtualFolders convert(String text) throws Exception {
+            return Settings.createEnumParser(ImportOptions.VirtualFolders.class).parseValue(text);
+        }
+    }
+
     @Option(
             names = "--from",
             required = true,
@@ -47,6 +56,19 @@ final class ImapSourceOptions {
             paramLabel = "FILE",
             description = "The PEM certificates to trust, instead of the node's Java trust store.")
     private @Nullable Path authorityFile;
+
+    @Option(
+            names = "--virtual-folders",
+            paramLabel = "refuse|copy|skip",
+            converter = VirtualFoldersConverter.class,
+            description =
+                    "For folders that show messages of other folders, such as Gmail's All Mail. refuse, the default: name them, and change nothing. copy: store their messages again. skip: omit them, with the messages that are in no other folder.")
+    ImportOptions.VirtualFolders virtualFolders = ImportOptions.VirtualFolders.REFUSE;
+
+    @Option(
+            names = "--drop-invalid-flags",
+            description = "Import a message without the flags that cannot be stored. By default its folder fails.")
+    boolean dropsInvalidFlags;
 
     MailboxTransfer.Step createStep(ImportOptions options, boolean hasList) throws IOException {
         try {

@@ -38,6 +38,13 @@ final class MailboxCommand {
         }
     }
 
+    static final class MissingFoldersConverter implements ITypeConverter<ImportOptions.MissingFolders> {
+        @Override
+        public ImportOptions.MissingFolders convert(String text) throws Exception {
+            return Settings.createEnumParser(ImportOptions.MissingFolders.class).parseValue(text);
+        }
+    }
+
     private static final String KEY_DESCRIPTION =
             "The name is one from `mailbox list`, even if a user with another mailbox has that address.";
 
@@ -155,6 +162,14 @@ final class MailboxCommand {
                             description =
                                     "If the source went backwards since an earlier import, as after its restore. refuse, the default: list the files, and change nothing. import: add them. skip: never add them, and keep the messages that the source lacks.")
                     ImportOptions.UnknownFiles unknownFiles,
+            @Option(
+                            names = "--missing-folders",
+                            paramLabel = "refuse|keep|expunge",
+                            defaultValue = "refuse",
+                            converter = MissingFoldersConverter.class,
+                            description =
+                                    "If the source no longer lists an imported folder. refuse, the default: name it, and change nothing. keep: keep its messages, even if they are imported into another folder too. expunge: expunge its imported messages.")
+                    ImportOptions.MissingFolders missingFolders,
             @ArgGroup(exclusive = false, heading = "From an IMAP server:%n") @Nullable ImapSourceOptions imap)
             throws IOException, InterruptedException {
         if (imap != null) {
@@ -162,12 +177,29 @@ final class MailboxCommand {
                 throw new UserError("--assume-expunged applies only to a Maildir");
             }
             transfer.transferMailboxes(
-                    "import", imap.createStep(new ImportOptions(uidValidity, false, unknownFiles), transfer.hasList()));
+                    "import",
+                    imap.createStep(
+                            new ImportOptions(
+                                    uidValidity,
+                                    false,
+                                    unknownFiles,
+                                    missingFolders,
+                                    imap.virtualFolders,
+                                    imap.dropsInvalidFlags),
+                            transfer.hasList()));
             return;
         }
         transfer.transferMaildirs(
                 "import",
-                Map.of("uid_validity", uidValidity, "assume_expunged", assumesExpunges, "unknown_files", unknownFiles));
+                Map.of(
+                        "uid_validity",
+                        uidValidity,
+                        "assume_expunged",
+                        assumesExpunges,
+                        "unknown_files",
+                        unknownFiles,
+                        "missing_folders",
+                        missingFolders));
     }
 
     @Command(name = "export", description = "Export mailboxes as Dovecot Maildirs. Run it again to resume.")
