@@ -51,7 +51,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private static final long MAX_VERIFIED_SIZE_BYTES = 1L << 30;
 
     /** More files make compactions cheaper and each read slower. See journal/state-store-cost.md. */
-    private static final int LEVEL_0_FILE_COUNT = 12;
+    static final int LEVEL_0_FILE_COUNT = 12;
 
     private static final int MAX_LEVEL_0_FILE_COUNT = 40;
 
@@ -83,6 +83,14 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private static final byte[] FORMAT_VERSION = {1};
 
     private static final byte[] FORMAT_VERSION_KEY = {(byte) 0xFF};
+
+    /**
+     * An unused key that every flush deletes. RocksDB looks for expired files only if a flush has something to write.
+     * The common key also makes the files of level 0 overlap: one that overlapped no other would stay there, and count
+     * toward every compaction's trigger. It follows {@link #FORMAT_VERSION_KEY}, the only key of such older files.
+     */
+    private static final byte[] FLUSH_MARKER_KEY = {(byte) 0xFF, 0};
+
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksDbStore.class);
 
     private final Path directory;
@@ -278,10 +286,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     @Override
     public void flush() {
         try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
-            // RocksDB looks for expired files only if the flush has something to write.
-            if (database.getLongProperty("rocksdb.num-entries-active-mem-table") == 0
-                    && probeWrite() == WriteStatus.WRITABLE) {
-                database.put(writeOptions, FORMAT_VERSION_KEY, FORMAT_VERSION);
+            if (probeWrite() == WriteStatus.WRITABLE) {
+                database.delete(writeOptions, FLUSH_MARKER_KEY);
             }
             database.flush(flushOptions);
             flushCount.incrementAndGet();

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDBException;
 
 class RocksDbStoreTest {
     private static final long MEMORY_BYTES = 16 << 20;
@@ -74,6 +75,28 @@ class RocksDbStoreTest {
         } finally {
             store.database.enableFileDeletions();
         }
+    }
+
+    @Test
+    @Timeout(30)
+    void compactionOfLevel0IncludesTheFilesOfEmptyFlushes() throws Exception {
+        try (RocksDbStore store = RocksDbStore.open(directory, MEMORY_BYTES)) {
+            store.flush();
+            store.database.compactRange();
+            for (int count = 1; count < RocksDbStore.LEVEL_0_FILE_COUNT; count++) {
+                store.flush();
+            }
+            putKeys(store, 1, 2);
+            store.flush();
+            while (countLevel0Files(store) == RocksDbStore.LEVEL_0_FILE_COUNT) {
+                Thread.sleep(10);
+            }
+            assertThat(countLevel0Files(store)).isZero();
+        }
+    }
+
+    private static int countLevel0Files(RocksDbStore store) throws RocksDBException {
+        return Integer.parseInt(store.database.getProperty("rocksdb.num-files-at-level0"));
     }
 
     @Test
