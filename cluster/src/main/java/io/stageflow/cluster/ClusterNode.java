@@ -15,7 +15,6 @@ import io.stageflow.cluster.log.repair.LogInventory;
 import io.stageflow.cluster.log.replicated.ReplicatedLog;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
-import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.membership.proto.StorageReport;
 import io.stageflow.cluster.membership.proto.StorageRequest;
@@ -97,7 +96,6 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         environment.getLoadMonitor().setCyclesEnabled(environment.isEnabled(Mechanism.CYCLES));
         rpc = new Rpc(environment);
         membership = new MembershipService(environment, rpc, initialMap);
-        rpc.setDropReportCondition(() -> membership.getMap().formatVersion() >= FormatVersions.FORMAT_2);
         KeyedStateMachine stateMachine =
                 new KeyedStateMachine(graph, initialMap.partitioning(), environment.getMetrics());
         groups = new MicroRaftGroups(environment, rpc, membership, stateMachine, new MapStateMachine());

@@ -52,8 +52,8 @@ public interface KeyedView extends KeyValueReader {
     }
 
     /**
-     * Returns when the loss generation last increased, or 0 if it has not since all nodes were upgraded from release
-     * 09183ccf. Each loss has a greater value than the previous one, even if a clock is wrong.
+     * Returns when the loss generation last increased, or 0 if it has not since the cluster reached format version 2.
+     * Each loss has a greater value than the previous one, even if a clock is wrong.
      */
     default long getLossEpochSeconds() {
         return 0;

@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey of the requests with the same source, key and idempotency key within
  *     {@link #IDEMPOTENCY_PERIOD}, only the first is applied
  * @param contentHash tells a repetition from another request that reuses the idempotency key
- * @param formerContentHash the hash that the previous release computes for this request. It also identifies a
- *     repetition, and is stored instead of {@code contentHash} until all nodes have format version 2
+ * @param formerContentHash also identifies a repetition, whose first request was stored with an earlier hash function
  * @param awaitsResult whether the outcome waits for {@link KeyedState#setResult}
  */
 public record TrackingOptions(

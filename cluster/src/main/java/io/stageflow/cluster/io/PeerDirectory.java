@@ -10,10 +10,23 @@ import org.jspecify.annotations.Nullable;
  * @param creationId distinguishes clusters that were created with the same name; null while the node has no map
  * @param addresses the {@code host:port} of each member, by node id
  * @param excludedAddresses the last address of each node that was removed or declared lost; empty if it is unknown
+ * @param acceptsEarlierReleases false if every peer must run this release or a later one
  */
 public record PeerDirectory(
-        @Nullable Long creationId, Map<Integer, String> addresses, Map<Integer, String> excludedAddresses) {
+        @Nullable Long creationId,
+        Map<Integer, String> addresses,
+        Map<Integer, String> excludedAddresses,
+        boolean acceptsEarlierReleases) {
     public static final PeerDirectory EMPTY = new PeerDirectory(null, Map.of(), Map.of());
+
+    public PeerDirectory(
+            @Nullable Long creationId, Map<Integer, String> addresses, Map<Integer, String> excludedAddresses) {
+        this(creationId, addresses, excludedAddresses, /* acceptsEarlierReleases= */ true);
+    }
+
+    public PeerDirectory withEarlierReleases() {
+        return new PeerDirectory(creationId, addresses, excludedAddresses);
+    }
 
     public boolean isSameCluster(@Nullable Long peerCreationId) {
         return creationId == null || peerCreationId == null || creationId.equals(peerCreationId);
@@ -30,6 +43,7 @@ public record PeerDirectory(
     /** Whether a process that was verified as {@code nodeId} under {@code previous} is still that node. */
     public boolean keepsMember(PeerDirectory previous, int nodeId) {
         return Objects.equals(creationId, previous.creationId)
+                && (acceptsEarlierReleases || !previous.acceptsEarlierReleases)
                 && isMember(nodeId)
                 && Objects.equals(addresses.get(nodeId), previous.addresses.get(nodeId));
     }

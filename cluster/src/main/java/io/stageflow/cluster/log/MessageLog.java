@@ -78,12 +78,6 @@ public interface MessageLog extends BodyReader {
     boolean isCheckpointed(MessageId messageId);
 
     /**
-     * Whether {@link #isCheckpointed} proves the delivery of a record that is appended now. Nodes before format 2 also
-     * add the undelivered dead records of a closed stream to its checkpoint.
-     */
-    boolean hasExactCheckpoints();
-
-    /**
      * Reports that all partitions have applied this node's delivery of a record with the reference {@code delivered}.
      * Unless it {@code mayBeDuplicate}, nothing can come to refer to the record's other copies, and the log discards
      * those that it knows.

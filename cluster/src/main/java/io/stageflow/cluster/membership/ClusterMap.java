@@ -99,7 +99,7 @@ public record ClusterMap(
         Map<Integer, String> addresses = new HashMap<>();
         Map<Integer, String> excludedAddresses = new HashMap<>(removedAddresses);
         nodes.forEach((nodeId, node) -> (isLost(nodeId) ? excludedAddresses : addresses).put(nodeId, node.address()));
-        return new PeerDirectory(creationId, addresses, excludedAddresses);
+        return new PeerDirectory(creationId, addresses, excludedAddresses, formatVersion >= FormatVersions.FORMAT_2);
     }
 
     public NodeInfo getNode(int nodeId) {

@@ -5,27 +5,20 @@ package io.stageflow.cluster.membership;
  * peer, takes the next number, and its code runs only while the map has at least that number.
  */
 public final class FormatVersions {
-    public static final int PARTITION_SPLITS = 1;
-
     /**
-     * A released record lists its pending chunks ({@code RecordReleases}), stages reject unpaired surrogates
-     * ({@code PartitionOperation.format_version}), and HTTP routes hash a request's content with SHA-256. Partitions
-     * also:
+     * The oldest version at which this build runs together with another release; see {@link EarlierReleaseCheck}.
+     * Operations with a lower {@code PartitionOperation.format_version} keep their results, because a Raft log may hold
+     * them. From this number on, partitions:
      *
      * <ul>
-     *   <li>reject items until the keyed stages after them are in effect ({@code RoutedItems.later_stage_names}), and
-     *       record {@code StageVersion.field_fingerprint};
+     *   <li>reject unpaired surrogates in keys and entry names;
+     *   <li>reject items, and commands that emit, until the keyed stages after them are in effect
+     *       ({@code later_stage_names});
      *   <li>store the refusal of a command during a replay as its result, and delete an outcome at a discard
      *       ({@code ItemLineage.unapplied_outcome});
      *   <li>record the time and number of each confirmed loss ({@code ReplayEnd.epoch_seconds}), from which mailboxes
-     *       derive UIDVALIDITY;
-     *   <li>refuse a command that emits before the keyed stages after it are in effect
-     *       ({@code KeyedCommand.later_stage_names}).
+     *       derive UIDVALIDITY.
      * </ul>
-     *
-     * <p>The methods {@code list-vertices}, {@code read-clock}, {@code get-stage-fields} and
-     * {@code rpc.reportDroppedResponse} start with this number too, as do the acknowledgment of a fenced request, the
-     * query {@code KeyedQuery.retried_items} and the record of removed hosts ({@code MapRecord.revocations}).
      */
     public static final int FORMAT_2 = 2;
 

@@ -124,6 +124,16 @@ public final class NodeBootstrap {
                 });
     }
 
+    /** Runs the {@link EarlierReleaseCheck} on the result of {@link #obtainMap}. The transport must be listening. */
+    public CompletableFuture<ClusterMap> checkReleases(ClusterMap map) {
+        environment.getTransport().setPeers(map.createPeerDirectory().withEarlierReleases());
+        List<Integer> peerIds = Stream.concat(map.listPartners(ownNode.nodeId()).stream(), listPolledNodeIds().stream())
+                .filter(nodeId -> nodeId != ownNode.nodeId())
+                .distinct()
+                .toList();
+        return EarlierReleaseCheck.checkPeers(rpc, map, peerIds);
+    }
+
     /** Returns why {@link #obtainMap} has not completed. */
     public String describeWait() {
         String state = newestMap != null
@@ -284,7 +294,7 @@ public final class NodeBootstrap {
                 lastFailure = "cannot write the identity file: " + failure.getMessage();
             }
         } else {
-            environment.getTransport().setPeers(map.createPeerDirectory());
+            environment.getTransport().setPeers(map.createPeerDirectory().withEarlierReleases());
         }
     }
 

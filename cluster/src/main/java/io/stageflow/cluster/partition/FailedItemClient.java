@@ -10,7 +10,6 @@ import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
-import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.core.graph.Codec;
@@ -85,9 +84,8 @@ public final class FailedItemClient {
     public CompletableFuture<PendingResult> startRetry(int partitionId, List<Item> items) {
         ItemIds ids = encodeIds(items);
         return replicateOperation(partitionId, PartitionOperation.newBuilder().setRetriedItems(ids))
-                .thenApply(page -> () -> membership.getMap().formatVersion() < FormatVersions.FORMAT_2
-                        ? CompletableFuture.completedFuture(page)
-                        : awaitRetriedItems(partitionId, ids, eventLoop.getNanoTime() + OUTBOX_TIMEOUT.toNanos()));
+                .thenApply(_ ->
+                        () -> awaitRetriedItems(partitionId, ids, eventLoop.getNanoTime() + OUTBOX_TIMEOUT.toNanos()));
     }
 
     /** Deletes the items of one page and releases their bodies. Returns no items. */

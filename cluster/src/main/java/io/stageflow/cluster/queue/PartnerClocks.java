@@ -4,7 +4,6 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import io.stageflow.cluster.graph.proto.RequestTracking;
 import io.stageflow.cluster.io.NodeEnvironment;
-import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
@@ -54,9 +53,6 @@ public final class PartnerClocks {
      * one starts at the median clock, or the later of two. Without a second clock, it deletes nothing.
      */
     CompletableFuture<RequestTracking> correctTimes(RequestTracking tracking) {
-        if (membership.getMap().formatVersion() < FormatVersions.FORMAT_2) {
-            return CompletableFuture.completedFuture(tracking);
-        }
         long nowMillis = eventLoop.getEpochMillis();
         long ageMillis =
                 Duration.ofNanos(eventLoop.getNanoTime() - measuredNanos).toMillis();

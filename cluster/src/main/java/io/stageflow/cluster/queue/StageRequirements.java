@@ -4,8 +4,6 @@ import com.google.protobuf.Empty;
 import io.stageflow.cluster.graph.proto.RoutedItems;
 import io.stageflow.cluster.graph.proto.StoredRequest;
 import io.stageflow.cluster.graph.proto.VertexNames;
-import io.stageflow.cluster.membership.ClusterMap;
-import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.partition.LaterStages;
 import io.stageflow.cluster.rpc.Packet;
@@ -75,8 +73,7 @@ public final class StageRequirements {
                         Stream.of(request.getSourceName()), request.getKeyedStageNamesList().stream())
                 .filter(name -> !name.isEmpty() && !laterStageNamesByVertex.containsKey(name))
                 .toList();
-        ClusterMap map = membership.getMap();
-        if (missingNames.isEmpty() || map.isLost(writerNodeId) || map.formatVersion() < FormatVersions.FORMAT_2) {
+        if (missingNames.isEmpty() || membership.getMap().isLost(writerNodeId)) {
             return CompletableFuture.completedFuture(missingNames);
         }
         return rpc.call(writerNodeId, LIST_VERTICES, Packet.of(Empty.getDefaultInstance()), TIMEOUT)

@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -89,7 +88,6 @@ public final class Rpc implements Transport.Receiver {
      */
     private final Map<Integer, SequencedMap<Long, Long>> retryQueues = new HashMap<>();
 
-    private BooleanSupplier mayReportDrops = () -> false;
     private int delayedReportCount;
     private long nextRequestId;
     private Runnable exclusionListener = () -> {};
@@ -298,7 +296,7 @@ public final class Rpc implements Transport.Receiver {
                     completeCall(requestId, response);
                 } else if (requestId != 0) {
                     boolean isSent = sendPacket(senderNodeId, /* methodId= */ 0, requestId, response);
-                    if (!isSent && registration.method().isReadOnly() && mayReportDrops.getAsBoolean()) {
+                    if (!isSent && registration.method().isReadOnly()) {
                         reportDroppedResponse(senderNodeId, requestId, RETRY_DELAY_NANOS);
                     }
                 }
@@ -306,13 +304,6 @@ public final class Rpc implements Transport.Receiver {
         } catch (UnavailableException | UncheckedIOException failure) {
             reportFailure(senderNodeId, requestId, failure);
         }
-    }
-
-    /**
-     * Dropped responses are reported only while {@code condition} holds, which means that all nodes know the report.
-     */
-    public void setDropReportCondition(BooleanSupplier condition) {
-        mayReportDrops = condition;
     }
 
     /** The report can meet the same full backlog as the response. It is then repeated after {@code delayNanos}. */

@@ -4,7 +4,6 @@ import io.stageflow.cluster.graph.proto.RequestTracking;
 import io.stageflow.cluster.graph.proto.StoredOutcome;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.KeyedQuery;
-import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.control.ControlSettings;
@@ -44,10 +43,7 @@ public final class OutcomeReader {
                         idempotencyKey == null
                                 ? tokenPrefix + tokenCount.incrementAndGet()
                                 : sourceName.length() + ":" + sourceName + idempotencyKey)
-                .setContentHash(
-                        membership.getMap().formatVersion() >= FormatVersions.FORMAT_2
-                                ? options.contentHash()
-                                : options.formerContentHash())
+                .setContentHash(options.contentHash())
                 .setEpochMillis(eventLoop.getEpochMillis())
                 .setRetentionMillis(
                         (idempotencyKey == null ? RESULT_RETENTION : TrackingOptions.IDEMPOTENCY_PERIOD).toMillis())

@@ -182,7 +182,6 @@ final class RequestWriter {
                     commit.request().stored().toByteArray(),
                     body.chunks(),
                     body.tail());
-            boolean hasExactCheckpoints = log.hasExactCheckpoints();
             MessageLog.Append append = log.append(content);
             DeliveryRouter.Route route = context.router().createOwnRoute(append.messageId(), commit.keys());
             if (!commit.onApplied().equals(Upload.NOT_AWAITED)) {
@@ -228,8 +227,7 @@ final class RequestWriter {
                         if (!isStored) {
                             log.discardChunks(content.chunks());
                         }
-                        boolean canAcknowledge =
-                                isStored && hasExactCheckpoints && !previousAcknowledgment.isCompletedExceptionally();
+                        boolean canAcknowledge = isStored && !previousAcknowledgment.isCompletedExceptionally();
                         awaitTakeover(commit, request, failure, canAcknowledge ? MAX_STREAM_POLL_COUNT : 0);
                     });
         }

@@ -174,7 +174,7 @@ public final class ClusterAdministration {
         return removeNode(nodeId, null);
     }
 
-    /** Also records {@code revocation}, unless a node of the previous release could drop it from the map. */
+    /** Also records {@code revocation} in the map. */
     public CompletableFuture<ClusterMap> removeNode(int nodeId, @Nullable Revocation revocation) {
         return runOnEventLoop(() -> mapGroup.changeMap(map -> {
             checkAllowed(
@@ -183,7 +183,7 @@ public final class ClusterAdministration {
             checkAllowed(
                     !map.holdsData(nodeId),
                     "the slots of nodeId=%d are not yet copied to other nodes".formatted(nodeId));
-            return revocation == null || map.formatVersion() < FormatVersions.FORMAT_2
+            return revocation == null
                     ? map.withoutNode(nodeId)
                     : map.withoutNode(nodeId).withRevocation(nodeId, revocation);
         }));

@@ -1,5 +1,7 @@
 package io.stageflow.cluster.topology;
 
+import static io.stageflow.cluster.membership.MembershipMethods.GET_HEALTH;
+
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
@@ -9,7 +11,6 @@ import io.stageflow.cluster.membership.proto.MapRequest;
 import io.stageflow.cluster.membership.proto.NodeHealth;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
-import io.stageflow.cluster.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -20,8 +21,6 @@ import java.util.function.IntPredicate;
 
 /** Reports this node's {@link NodeHealth} and collects that of other nodes. Owned by the event loop. */
 final class HealthProbe {
-    private static final RpcMethod<MapRequest, NodeHealth> GET_HEALTH =
-            new RpcMethod<>(3, "GetHealth", MapRequest.parser(), NodeHealth.parser()).asRoutine();
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** A degraded node still provides redundancy, so it is replaced this many times later than a silent one. */

@@ -2,7 +2,6 @@ package io.stageflow.cluster.topology;
 
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
-import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.membership.Placement;
 import io.stageflow.cluster.membership.proto.NodeHealth;
@@ -34,7 +33,6 @@ final class SplitPlanner {
             ClusterMap map, Map<Integer, NodeHealth> healthByNodeId, int minPartitionsPerNode) {
         int count = map.getPartitionCount();
         if (!isOutgrown(map, minPartitionsPerNode)
-                || map.formatVersion() < FormatVersions.PARTITION_SPLITS
                 || !map.partitioning().pendingIds().isEmpty()
                 || !map.copysets().stream().allMatch(copyset -> copyset.isSettled(map))
                 || !map.nodes().keySet().stream()

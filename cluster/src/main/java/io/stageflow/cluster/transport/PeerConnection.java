@@ -232,7 +232,7 @@ final class PeerConnection implements FrameSocket.Listener {
     }
 
     private void checkHandshake(TransportHandshake handshake) throws ProtocolException {
-        ProtocolVersions.OF_THIS_BUILD.negotiateVersion(handshake);
+        ProtocolVersions.selectVersions(transport.verifier.getPeers()).negotiateVersion(handshake);
         checkField("clusterId", handshake.getClusterId(), transport.config.clusterId());
         checkField("targetNodeId", handshake.getTargetNodeId(), transport.config.nodeId());
         if (!transport
@@ -256,7 +256,7 @@ final class PeerConnection implements FrameSocket.Listener {
     }
 
     private TransportHandshake.Builder createHandshake() {
-        TransportHandshake.Builder handshake = ProtocolVersions.OF_THIS_BUILD
+        TransportHandshake.Builder handshake = ProtocolVersions.selectVersions(transport.verifier.getPeers())
                 .createHandshake()
                 .setClusterId(transport.config.clusterId())
                 .setSenderNodeId(transport.config.nodeId())

@@ -1,5 +1,6 @@
 package io.stageflow.cluster.transport;
 
+import io.stageflow.cluster.io.PeerDirectory;
 import io.stageflow.cluster.transport.proto.TransportHandshake;
 import java.net.ProtocolException;
 
@@ -8,7 +9,10 @@ import java.net.ProtocolException;
  * together.
  */
 record ProtocolVersions(int oldest, int newest) {
-    static final ProtocolVersions OF_THIS_BUILD = new ProtocolVersions(5, 5);
+    /** Version 6 has the frames of version 5. It only tells this release from the earlier ones. */
+    static ProtocolVersions selectVersions(PeerDirectory peers) {
+        return new ProtocolVersions(peers.acceptsEarlierReleases() ? 5 : 6, 6);
+    }
 
     TransportHandshake.Builder createHandshake() {
         return TransportHandshake.newBuilder().setProtocolVersion(oldest).setNewestProtocolVersion(newest);

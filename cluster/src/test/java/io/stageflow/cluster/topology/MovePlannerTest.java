@@ -129,7 +129,7 @@ class MovePlannerTest {
     }
 
     @Test
-    void splitsOnlyOnceEveryNodeReadsTheFormat() {
+    void raisesTheFormatOnlyOnceEveryNodeReadsIt() {
         map = Placement.createInitialMap(PlacementTest.createNodes(3, 5), 3).withFormatVersion(0);
         PlacementTest.createNodes(8, 5).forEach(node -> map = map.withNode(node));
         for (int round = 0; round < 20; round++) {
@@ -143,7 +143,6 @@ class MovePlannerTest {
             map = planMap(health);
         }
         assertThat(map.formatVersion()).isZero();
-        assertThat(map.getPartitionCount()).isEqualTo(12);
 
         countMovesUntilStable();
 

@@ -64,6 +64,7 @@ class NettyTransportTest {
         final NettyTransport transport;
         final int port;
         long creationId;
+        boolean acceptsEarlierReleases = true;
 
         TestNode(String clusterId, int nodeId, TransportConfig.@Nullable Tls tls) throws IOException {
             transport = new NettyTransport(
@@ -101,7 +102,8 @@ class NettyTransportTest {
         }
 
         private void publishPeers() {
-            PeerDirectory peers = new PeerDirectory(creationId, Map.copyOf(addresses), Map.copyOf(excludedAddresses));
+            PeerDirectory peers = new PeerDirectory(
+                    creationId, Map.copyOf(addresses), Map.copyOf(excludedAddresses), acceptsEarlierReleases);
             CompletableFuture.runAsync(() -> transport.setPeers(peers), eventLoop)
                     .join();
         }
@@ -160,6 +162,19 @@ class NettyTransportTest {
         assertThat(sender.disconnectedNodeIds.take()).isEqualTo(2);
         assertThat(otherCluster.frames).isEmpty();
         assertThat(otherNode.frames).isEmpty();
+    }
+
+    @Test
+    void repeatsTheHandshakeOnceEarlierReleasesAreRefused() throws Exception {
+        TestNode sender = new TestNode("cluster", 0, null);
+        TestNode receiver = new TestNode("cluster", 1, null);
+        sender.sendFrame(1, receiver.port, createFrame(1));
+        receiver.frames.take();
+
+        sender.acceptsEarlierReleases = false;
+        sender.publishPeers();
+
+        assertThat(sender.disconnectedNodeIds.take()).isEqualTo(1);
     }
 
     @Test

@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.index.IndexFileNames;
@@ -37,40 +36,31 @@ final class IndexUpgrade {
     /** Holds the start of the reserved period, in epoch seconds. */
     private final Path scheduleFile;
 
-    private final boolean hadIndex;
     private long startEpochSeconds;
-    private boolean needsRebuild = true;
+    private boolean needsRebuild;
 
     /** Must precede the opening of the index. */
     IndexUpgrade(Path indexDirectory) {
         this.indexDirectory = indexDirectory;
         markerFile = indexDirectory.resolveSibling(MARKER_NAME);
         scheduleFile = indexDirectory.resolveSibling("index.scheduled");
-        hadIndex = Stream.ofNullable(indexDirectory.toFile().list())
+        needsRebuild = Stream.ofNullable(indexDirectory.toFile().list())
                 .flatMap(Stream::of)
                 .anyMatch(name -> name.startsWith(IndexFileNames.SEGMENTS));
     }
 
-    void start(
-            BooleanSupplier areAllNodesUpgraded,
-            AccountRegistry registry,
-            Supplier<CompletableFuture<Void>> discardIndex) {
-        needsRebuild = hadIndex || !areAllNodesUpgraded.getAsBoolean();
+    void start(AccountRegistry registry, Supplier<CompletableFuture<Void>> discardIndex) {
         Thread.ofPlatform().name("index-upgrade").daemon().start(() -> {
-            while (!advanceUpgrade(areAllNodesUpgraded.getAsBoolean(), registry, discardIndex, Instant.now())) {
+            while (!advanceUpgrade(registry, discardIndex, Instant.now())) {
                 LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             }
         });
     }
 
-    /** Returns whether the upgrade is complete. Until all nodes are upgraded, an old one could compute the results. */
-    boolean advanceUpgrade(
-            boolean areAllNodesUpgraded,
-            AccountRegistry registry,
-            Supplier<CompletableFuture<Void>> discardIndex,
-            Instant now) {
+    /** Returns whether the upgrade is complete. */
+    boolean advanceUpgrade(AccountRegistry registry, Supplier<CompletableFuture<Void>> discardIndex, Instant now) {
         try {
-            if (areAllNodesUpgraded && !Files.exists(markerFile)) {
+            if (!Files.exists(markerFile)) {
                 if (needsRebuild && now.getEpochSecond() >= reservePeriod(registry, now)) {
                     discardIndex.get().join();
                     needsRebuild = false;

@@ -141,10 +141,7 @@ public final class MailApplication implements Application<Envelope> {
         AccountRegistry registry = new AccountRegistry(services.runtime().getKeyedClient());
         fallbackList.complete(new FallbackList(registry, services.keys()));
         FallbackRoutes.addRoutes(services, fallbackList.join(), scanStage);
-        indexUpgrade.start(
-                services.operations()::areAllNodesUpgraded,
-                registry,
-                services.runtime().getDeferredClient(MailGraph.INDEX_STAGE)::rebuildLocalStore);
+        indexUpgrade.start(registry, services.runtime().getDeferredClient(MailGraph.INDEX_STAGE)::rebuildLocalStore);
         UserDirectory directory = directoryConfiguration.startDirectory(services, registry);
         filters.startServices(services);
         changeFeed.startServices(services, registry);

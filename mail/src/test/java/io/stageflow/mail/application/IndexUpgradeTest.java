@@ -27,12 +27,12 @@ class IndexUpgradeTest {
     private final List<Long> rebuildEpochSeconds = new ArrayList<>();
 
     @Test
-    void nodesRebuildOnceAndInTurnAfterAllAreUpgraded(@TempDir Path directory) throws IOException {
-        Path firstIndex = Files.createDirectories(directory.resolve("0/index"));
-        List<IndexUpgrade> nodes = List.of(
-                new IndexUpgrade(firstIndex), new IndexUpgrade(Files.createDirectories(directory.resolve("1/index"))));
+    void nodesRebuildOnceAndInTurn(@TempDir Path directory) throws IOException {
+        Path firstIndex = createIndex(directory.resolve("0/index"));
+        List<IndexUpgrade> nodes =
+                List.of(new IndexUpgrade(firstIndex), new IndexUpgrade(createIndex(directory.resolve("1/index"))));
 
-        for (long epochSeconds = 900; epochSeconds < 1100; epochSeconds += 5) {
+        for (long epochSeconds = 1000; epochSeconds < 1100; epochSeconds += 5) {
             for (IndexUpgrade node : nodes) {
                 advanceUpgrade(node, epochSeconds);
             }
@@ -44,19 +44,29 @@ class IndexUpgradeTest {
 
     @Test
     void restartKeepsTheReservedPeriod(@TempDir Path directory) throws IOException {
-        advanceUpgrade(new IndexUpgrade(Files.createDirectories(directory.resolve("0/index"))), 1000);
+        advanceUpgrade(new IndexUpgrade(createIndex(directory.resolve("0/index"))), 1000);
 
         for (long epochSeconds = 1000; epochSeconds < 1100; epochSeconds += 5) {
-            advanceUpgrade(new IndexUpgrade(Files.createDirectories(directory.resolve("1/index"))), epochSeconds);
+            advanceUpgrade(new IndexUpgrade(createIndex(directory.resolve("1/index"))), epochSeconds);
         }
 
         assertThat(rebuildEpochSeconds).containsExactly(1000L, 1020L);
     }
 
-    /** The last node is upgraded at second 1000. */
+    @Test
+    void nodeWithoutAnIndexRebuildsNothing(@TempDir Path directory) {
+        assertThat(advanceUpgrade(new IndexUpgrade(directory.resolve("index")), 1000))
+                .isTrue();
+        assertThat(rebuildEpochSeconds).isEmpty();
+    }
+
+    private static Path createIndex(Path indexDirectory) throws IOException {
+        Files.writeString(Files.createDirectories(indexDirectory).resolve("segments_1"), "");
+        return indexDirectory;
+    }
+
     private boolean advanceUpgrade(IndexUpgrade node, long epochSeconds) {
         return node.advanceUpgrade(
-                epochSeconds >= 1000,
                 registry,
                 () -> {
                     rebuildEpochSeconds.add(epochSeconds);

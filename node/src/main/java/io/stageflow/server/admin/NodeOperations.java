@@ -84,11 +84,6 @@ public final class NodeOperations {
                 .toList();
     }
 
-    /** Whether the cluster's format excludes nodes of release 09183ccf. */
-    public boolean areAllNodesUpgraded() {
-        return hasFormatVersion(FormatVersions.FORMAT_2);
-    }
-
     /** Whether all nodes read {@code formatVersion}, a constant of {@link FormatVersions}. */
     public boolean hasFormatVersion(int formatVersion) {
         return membership.getMap().formatVersion() >= formatVersion;

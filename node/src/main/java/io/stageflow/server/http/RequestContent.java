@@ -45,7 +45,7 @@ final class RequestContent {
         }
     }
 
-    /** Returns the hash that partitions store below format version 2. */
+    /** Returns the hash of the outcomes that were stored below format version 2. */
     long computeFormerHash() {
         CRC32C checksum = new CRC32C();
         checksum.update(new TreeMap<>(request.parameters()).toString().getBytes(UTF_8));

@@ -1,6 +1,7 @@
 package io.stageflow.server.node;
 
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.EarlierReleaseCheck;
 import io.stageflow.cluster.membership.NodeBootstrap;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.admin.NodeStatus;
@@ -40,7 +41,7 @@ final class BootstrapRunner {
             }
             while (true) {
                 try {
-                    return map.get(LOG_INTERVAL_SECONDS, TimeUnit.SECONDS);
+                    return checkReleases(map.get(LOG_INTERVAL_SECONDS, TimeUnit.SECONDS));
                 } catch (TimeoutException _) {
                     LoggerFactory.getLogger(BootstrapRunner.class).warn("The node is {}", describeWait());
                 }
@@ -53,6 +54,15 @@ final class BootstrapRunner {
                     "cannot read data_directory=%s: %s".formatted(settings.dataDirectory(), failure.getCause()),
                     failure);
         }
+    }
+
+    private ClusterMap checkReleases(ClusterMap map) throws IOException, InterruptedException, ExecutionException {
+        if (!EarlierReleaseCheck.isRequired(map)) {
+            return map;
+        }
+        // A peer answers only after it has reached this process at its address.
+        environment.listenForPeers();
+        return environment.callOnEventLoop(() -> bootstrap.checkReleases(map)).get();
     }
 
     private void addRoutes(AdminServer server) {

@@ -32,6 +32,7 @@ import java.util.Properties;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -128,19 +129,23 @@ final class ReleaseCluster implements AutoCloseable {
     /** Starts the nodes on the release whose {@code bin/stageflow} is {@code executable}. */
     void startNodes(String executable) throws Exception {
         for (int nodeId : NODE_IDS) {
-            ProcessBuilder builder = new ProcessBuilder(
-                            executable,
-                            "node",
-                            "--config",
-                            directory.resolve(nodeId + ".conf").toString())
-                    .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                            directory.resolve("nodes.log").toFile()));
-            builder.environment()
-                    .put("STAGEFLOW_JAVA_OPTIONS", String.join(" ", NodeLauncher.JAVA_OPTIONS) + " " + hostsOption);
-            processes.put(nodeId, builder.start());
+            startNode(nodeId, executable);
         }
         waitForCommand("cluster", "status");
+    }
+
+    void startNode(int nodeId, String executable) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(
+                        executable,
+                        "node",
+                        "--config",
+                        directory.resolve(nodeId + ".conf").toString())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.resolve("nodes.log").toFile()));
+        builder.environment()
+                .put("STAGEFLOW_JAVA_OPTIONS", String.join(" ", NodeLauncher.JAVA_OPTIONS) + " " + hostsOption);
+        processes.put(nodeId, builder.start());
     }
 
     /** Starts a new cluster with the recorded user file and empty data directories. */
@@ -161,12 +166,23 @@ final class ReleaseCluster implements AutoCloseable {
 
     /** Stops the node if it runs, and starts it on this build. */
     void restartNode(int nodeId) throws IOException {
+        stopNode(nodeId);
+        processes.put(nodeId, NodeLauncher.startProcess(mainClass, directory.resolve(nodeId + ".conf"), hostsOption));
+    }
+
+    void stopNode(int nodeId) {
         Process previousProcess = processes.remove(nodeId);
         if (previousProcess != null) {
             previousProcess.destroy();
             previousProcess.onExit().join();
         }
-        processes.put(nodeId, NodeLauncher.startProcess(mainClass, directory.resolve(nodeId + ".conf"), hostsOption));
+    }
+
+    int awaitExitCode(int nodeId) throws Exception {
+        return Objects.requireNonNull(processes.get(nodeId))
+                .onExit()
+                .get(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .exitValue();
     }
 
     CommandResult runCommand(Object... arguments) {

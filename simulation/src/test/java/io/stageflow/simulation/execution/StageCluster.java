@@ -3,7 +3,6 @@ package io.stageflow.simulation.execution;
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
-import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
@@ -41,13 +40,7 @@ final class StageCluster {
     BooleanSupplier isStageAvailable = () -> true;
 
     StageCluster(int nodeCount) {
-        this(nodeCount, FormatVersions.NEWEST);
-        simulation.advanceTime(Duration.ofSeconds(5));
-    }
-
-    /** Returns before the nodes have started to run, since they soon raise {@code formatVersion}. */
-    StageCluster(int nodeCount, int formatVersion) {
-        ClusterMap initialMap = SimulatedCluster.createMap(nodeCount).withFormatVersion(formatVersion);
+        ClusterMap initialMap = SimulatedCluster.createMap(nodeCount);
         map = initialMap;
         machines = new SimulatedCluster<>(1, nodeCount, environment -> {
             ClusterNode<Integer> node = new ClusterNode<>(environment, initialMap, createGraph(environment));
@@ -56,6 +49,7 @@ final class StageCluster {
         });
         simulation = machines.getSimulation();
         machines.startNodes();
+        simulation.advanceTime(Duration.ofSeconds(5));
     }
 
     SourceSession<Integer> openSession(int nodeId) {

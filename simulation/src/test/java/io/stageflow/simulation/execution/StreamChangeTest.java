@@ -3,10 +3,8 @@ package io.stageflow.simulation.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.Futures;
-import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.StreamRecovery.OpenStream;
-import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.UnavailableException;
@@ -143,33 +141,6 @@ class StreamChangeTest {
         assertThat(awaitFailure(cluster, commit).filter(failure -> !(failure instanceof RequestNotStoredException)))
                 .as("outcome of a request whose stream was closed without it")
                 .isEmpty();
-    }
-
-    @Test
-    void checkpointOfThePreviousReleaseAcknowledgesNothing() {
-        StageCluster cluster = new StageCluster(3, FormatVersions.PARTITION_SPLITS);
-        cluster.simulation.runUntil(
-                () -> cluster.machines.getMachine(0).isRunning()
-                        && cluster.machines.getNode(0).getLog().getCurrentStream() != null,
-                StageCluster.TIMEOUT);
-        cluster.simulation.advanceTime(Duration.ofMillis(300));
-        assertThat(cluster.machines.getNode(0).getMembership().getMap().formatVersion())
-                .isEqualTo(FormatVersions.PARTITION_SPLITS);
-        Upload<Integer> upload = cluster.startUpload(cluster.openSession(0));
-        StreamId streamId = getStream(cluster, 0);
-        cluster.machines.getNetwork().setNodeIsolated(0, true);
-        CompletableFuture<String> commit = upload.commit(List.of("key"), 1);
-        cluster.startCall(1, node -> node.getLog().getRecovery().fenceAndScanStream(streamId));
-        cluster.simulation.advanceTime(Duration.ofSeconds(4));
-        // The previous release does this when a scan finds the record dead and its stream closed.
-        List.of(1, 2)
-                .forEach(nodeId -> cluster.machines.getNode(nodeId).getLog().markFinished(new MessageId(streamId, 1)));
-        cluster.machines.getNetwork().clearFaults();
-
-        assertThat(awaitFailure(cluster, commit))
-                .as("failure of the commit with appliedItems=%s", cluster.appliedItems)
-                .containsInstanceOf(UnavailableException.class);
-        assertThat(cluster.appliedItems).isEmpty();
     }
 
     @Test

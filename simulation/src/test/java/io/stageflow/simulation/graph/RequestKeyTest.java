@@ -73,10 +73,8 @@ class RequestKeyTest {
     @Test
     void idempotencyKeyOutlivesUpgrade() {
         startPreviousFormat();
+        assertThat(isConflict("old", 1, 1)).as("stored with the former hash").isFalse();
         assertThat(isConflict("old", 100, 1)).isFalse();
-        assertThat(isConflict("old", 1, 1))
-                .as("through a node that is not upgraded")
-                .isFalse();
         cluster.getMachine(ABSENT_NODE_ID).start();
         cluster.getSimulation()
                 .runUntil(
@@ -99,7 +97,7 @@ class RequestKeyTest {
 
     /** A node that does not answer keeps the cluster at its format version. */
     private void startPreviousFormat() {
-        formatVersion = FormatVersions.PARTITION_SPLITS;
+        formatVersion = FormatVersions.FORMAT_2 - 1;
         cluster.startNodes();
         cluster.getSimulation()
                 .runUntil(

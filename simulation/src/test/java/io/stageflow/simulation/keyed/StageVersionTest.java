@@ -42,7 +42,7 @@ class StageVersionTest {
     @ValueSource(booleans = {false, true})
     void switchesNoPartitionWhileANodeMayRunThePreviousRelease(boolean startsAllNodes) {
         LedgerCluster mixedCluster = new LedgerCluster(
-                SimulatedCluster.createMap(4).withFormatVersion(FormatVersions.PARTITION_SPLITS),
+                SimulatedCluster.createMap(4).withFormatVersion(FormatVersions.FORMAT_2),
                 startsAllNodes,
                 new LedgerStage(),
                 new LedgerStage(),
@@ -64,7 +64,7 @@ class StageVersionTest {
     @Test
     void startsAPartitionWithTheVersionOfAnOldNodeOutsideItsCopyset() {
         LedgerCluster mixedCluster = new LedgerCluster(
-                SimulatedCluster.createMap(4).withFormatVersion(FormatVersions.PARTITION_SPLITS),
+                SimulatedCluster.createMap(4).withFormatVersion(FormatVersions.FORMAT_2),
                 true,
                 new LedgerStage.WithFee(),
                 new LedgerStage.WithFee(),

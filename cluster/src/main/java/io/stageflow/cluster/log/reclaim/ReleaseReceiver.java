@@ -14,7 +14,6 @@ import io.stageflow.cluster.log.reclaim.ReleaseQueue.RecordUpdate;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.Releases;
 import io.stageflow.cluster.log.store.StreamTable;
-import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.scheduler.Priority;
 import java.util.ArrayList;
@@ -149,10 +148,8 @@ public final class ReleaseReceiver {
             return new Decision(update, live.releases(), update.isRepaired(), List.of());
         }
         List<ByteString> chunks = header.getChunkReferencesList();
-        // Before format 2 only the record lists its chunks, so it must outlive them.
-        RecordReleases releases = chunks.isEmpty() || context.getMap().formatVersion() >= FormatVersions.FORMAT_2
-                ? Releases.RELEASED.toBuilder().addAllPendingChunks(chunks).build()
-                : live.releases();
+        RecordReleases releases =
+                Releases.RELEASED.toBuilder().addAllPendingChunks(chunks).build();
         return new Decision(update, releases, true, chunks);
     }
 

@@ -52,7 +52,6 @@ import io.stageflow.cluster.log.store.PeerTable;
 import io.stageflow.cluster.log.store.StreamTable;
 import io.stageflow.cluster.log.store.StreamTable.KnownStream;
 import io.stageflow.cluster.log.store.UnreadableSources;
-import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
@@ -332,11 +331,6 @@ public final class ReplicatedLog implements MessageLog {
     @Override
     public boolean isFinished(MessageId messageId) {
         return context.streams().getStream(messageId.streamId()).isClosed || isCheckpointed(messageId);
-    }
-
-    @Override
-    public boolean hasExactCheckpoints() {
-        return context.getMap().formatVersion() >= FormatVersions.FORMAT_2;
     }
 
     @Override
