@@ -12,4 +12,10 @@ public interface TaskExecutor {
     <T> CompletableFuture<T> submit(Priority priority, Callable<T> task);
 
     int getThreadCount();
+
+    /**
+     * While {@code isBoosted}, the threads precede ordinary ones, also in the middle of a task. A caller sets it while
+     * urgent work waits for a task of low priority. It has no effect if the process may not raise priorities.
+     */
+    default void setBoosted(boolean isBoosted) {}
 }

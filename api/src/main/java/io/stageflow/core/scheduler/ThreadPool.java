@@ -1,6 +1,8 @@
 package io.stageflow.core.scheduler;
 
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
@@ -17,7 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadPool implements TaskExecutor {
     private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
+    /** bin/node.options maps it to a negative nice value. */
+    private static final int BOOSTED_THREAD_PRIORITY = 7;
+
     private final ThreadFactory threadFactory;
+    private final int threadPriority;
+    private final Set<Thread> threads = new HashSet<>();
     private final int maxThreadCount;
     private final EventLoop eventLoop;
     private final ReentrantLock lock = new ReentrantLock();
@@ -25,15 +32,15 @@ public final class ThreadPool implements TaskExecutor {
     private final PriorityTaskQueue<Task<?>> queue = new PriorityTaskQueue<>();
     private int threadCount;
     private int idleThreadCount;
+    private boolean isBoosted;
 
     public ThreadPool(String name, int maxThreadCount, EventLoop eventLoop) {
         this(name, Thread.NORM_PRIORITY, maxThreadCount, eventLoop);
     }
 
-    @SuppressWarnings("ThreadPriorityCheck") // A thread would otherwise inherit the priority of its creator.
     private ThreadPool(String name, int threadPriority, int maxThreadCount, EventLoop eventLoop) {
-        this.threadFactory =
-                Thread.ofPlatform().name(name).priority(threadPriority).daemon().factory();
+        this.threadFactory = Thread.ofPlatform().name(name).daemon().factory();
+        this.threadPriority = threadPriority;
         this.maxThreadCount = maxThreadCount;
         this.eventLoop = eventLoop;
     }
@@ -66,10 +73,32 @@ public final class ThreadPool implements TaskExecutor {
         return maxThreadCount;
     }
 
+    @Override
+    public void setBoosted(boolean isBoosted) {
+        lock.lock();
+        try {
+            if (isBoosted != this.isBoosted) {
+                this.isBoosted = isBoosted;
+                threads.forEach(this::applyPriority);
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // A thread would otherwise inherit the priority of its creator.
+    private void applyPriority(Thread thread) {
+        thread.setPriority(isBoosted ? BOOSTED_THREAD_PRIORITY : threadPriority);
+    }
+
     private void wakeThread() {
         if (queue.size() > idleThreadCount && threadCount < maxThreadCount) {
             threadCount++;
-            threadFactory.newThread(this::runTasks).start();
+            threads.removeIf(thread -> !thread.isAlive());
+            Thread thread = threadFactory.newThread(this::runTasks);
+            applyPriority(thread);
+            thread.start();
+            threads.add(thread);
         }
         taskAdded.signal();
     }

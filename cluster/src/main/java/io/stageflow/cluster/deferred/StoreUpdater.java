@@ -157,14 +157,15 @@ final class StoreUpdater {
     /** Also starts a commit if the store needs one. */
     void startNextUpdate() {
         StoreSession session = currentSession;
+        long overlapBytes = 0;
         if (session != null && session.store.isCommitNeeded()) {
             commitSession(session);
-            // Updates overlap the commit up to a bound, which limits the store's buffer when its disk is slow.
-            if (session.bytesSinceCommitStart > maxPendingBytes) {
-                return;
-            }
+            overlapBytes = session.bytesSinceCommitStart;
         }
-        if (!isUpdating && !pendingUpdates.isEmpty()) {
+        // On a saturated node, a commit of low priority would block the updates beyond the timeout of their requests.
+        commitExecutor.setBoosted(overlapBytes > maxPendingBytes / 2);
+        // Updates overlap the commit up to a bound, which limits the store's buffer when its disk is slow.
+        if (overlapBytes <= maxPendingBytes && !isUpdating && !pendingUpdates.isEmpty()) {
             isUpdating = true;
             pendingUpdates.remove().run();
         }
