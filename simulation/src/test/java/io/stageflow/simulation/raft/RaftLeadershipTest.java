@@ -309,6 +309,27 @@ class RaftLeadershipTest {
     }
 
     @Test
+    void membersThatAreSlowInTurnKeepTheirLeader() {
+        RaftCluster cluster = startCluster(_ -> {});
+        List<Integer> memberIds = cluster.initialMap.getGroupCopyset(0).nodeIds();
+        int term = 0;
+        for (int round = 0; round < 6; round++) {
+            // By the last two rounds, the members stay busy between their turns.
+            term = round <= 4
+                    ? cluster.nodes.getNode(memberIds.getFirst()).groups().getLeaderTerm(0)
+                    : term;
+            for (int memberId : memberIds) {
+                setSlow(cluster, memberId, Resource.DISK, true);
+                cluster.simulation.advanceTime(Duration.ofSeconds(3));
+                setSlow(cluster, memberId, Resource.DISK, false);
+                cluster.simulation.advanceTime(Duration.ofSeconds(3));
+            }
+        }
+        assertThat(cluster.nodes.getNode(memberIds.getFirst()).groups().getLeaderTerm(0))
+                .isEqualTo(term);
+    }
+
+    @Test
     void uniformSlownessMovesNoLeader() {
         RaftCluster cluster = startCluster(_ -> {});
         double transferCount = cluster.sumMetric("raft_leadership_transfers");

@@ -6,7 +6,9 @@ import io.stageflow.control.peer.NodeCondition;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.metrics.Metrics;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 
@@ -24,9 +26,24 @@ public final class LeadershipBalancer {
     /** Each transfer pauses a partition, and a slot move changes many preferred leaders at once. */
     private static final int MAX_RETURN_INTERVAL_TICKS_DURING_MOVE = 100;
 
+    /**
+     * The members of a saturated partition are slow in turn, for 5 to 15 s each. A transfer among them gains nothing,
+     * and loses the leader's summaries. A busy member therefore takes over only if it has not been slow for this long,
+     * or once this node has been slow for {@code LASTING_SLOWNESS_TICKS}.
+     */
+    private static final int SLOWNESS_MEMORY_TICKS = 600;
+
+    private static final int LASTING_SLOWNESS_TICKS = 200;
+
+    /** A node stays slow for at least 5 s. */
+    private static final int SLOWNESS_SAMPLE_TICKS = 20;
+
     private final RaftContext context;
     private final PeerHealth health;
     private final boolean usesHealth;
+    private final Map<Integer, Long> lastSlowTickByPartnerId = new HashMap<>();
+    private long tickCount;
+    private long localSlowTickCount;
     private int ticksUntilReturn;
     private int ticksUntilShedding;
     private long transferCount;
@@ -46,6 +63,14 @@ public final class LeadershipBalancer {
     }
 
     public void onTick() {
+        tickCount++;
+        localSlowTickCount = health.isLocalNodeSlow() ? localSlowTickCount + 1 : 0;
+        if (tickCount % SLOWNESS_SAMPLE_TICKS == 0) {
+            lastSlowTickByPartnerId.values().removeIf(tick -> tickCount - tick > SLOWNESS_MEMORY_TICKS);
+            context.membership.getMap().listPartners(context.nodeId).stream()
+                    .filter(partnerId -> health.getCondition(partnerId) == NodeCondition.SLOW)
+                    .forEach(partnerId -> lastSlowTickByPartnerId.put(partnerId, tickCount));
+        }
         ticksUntilReturn = Math.max(0, ticksUntilReturn - 1);
         ticksUntilShedding = Math.max(0, ticksUntilShedding - 1);
     }
@@ -58,7 +83,7 @@ public final class LeadershipBalancer {
             return;
         }
         if (isLeaving || (usesHealth && health.isLocalNodeSlow())) {
-            transferToBestMember(leadership, copyset, preferredId, id -> isLeaving || !health.isSlow(id));
+            transferToBestMember(leadership, copyset, preferredId, id -> isLeaving || isFaster(id));
         } else if (usesHealth
                 && health.hasExcessLoad()
                 && ticksUntilShedding == 0
@@ -75,6 +100,15 @@ public final class LeadershipBalancer {
                         .anyMatch(copyset -> !copyset.isSettled(context.membership.getMap()))
                 ? context.environment.getRandom().nextInt(RETURN_INTERVAL_TICKS, MAX_RETURN_INTERVAL_TICKS_DURING_MOVE)
                 : RETURN_INTERVAL_TICKS;
+    }
+
+    /** Whether a partner would lead better than this node, which is slow. */
+    private boolean isFaster(int partnerId) {
+        return !health.isSlow(partnerId)
+                && (isHealthy(partnerId)
+                        || !lastSlowTickByPartnerId.containsKey(partnerId)
+                        || localSlowTickCount > LASTING_SLOWNESS_TICKS
+                        || health.isStarved(context.nodeId));
     }
 
     private boolean isHealthy(int partnerId) {
