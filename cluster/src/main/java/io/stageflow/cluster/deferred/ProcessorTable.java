@@ -66,16 +66,20 @@ final class ProcessorTable {
             boolean prefersLocalNode,
             Urgency urgency) {
         int localNodeId = context.environment().getNodeId();
-        boolean staysLocal = prefersLocalNode
-                && (health.getCondition(localNodeId) == NodeCondition.HEALTHY || !health.havePartnersSpareCpu());
-        // Urgent ranges take CPU from new requests, so several at once would make one node's goodput swing.
-        // Under a CPU quota, a range finishes quickly at the expense of accepted work, so its latency says too little.
-        return Stream.concat(
+        boolean staysLocal = prefersLocalNode && health.getCondition(localNodeId) == NodeCondition.HEALTHY;
+        List<Integer> candidateIds = Stream.concat(
                         memberIds.stream(),
                         partnerIds.stream().filter(nodeId -> includesPartners && !health.isAvoided(nodeId)))
+                .toList();
+        boolean needsIdleCpu = !isUrgent(urgency) && !candidateIds.stream().allMatch(this::isSaturated);
+        // Urgent ranges take CPU from new requests, so several at once would make one node's goodput swing.
+        // Under a CPU quota, a range finishes quickly at the expense of accepted work, so its latency says too little.
+        return candidateIds.stream()
+                .filter(nodeId -> !(needsIdleCpu && isSaturated(nodeId)))
                 .filter(nodeId -> isUrgent(urgency) || !context.mustDefer() || hasSpareCpu(nodeId))
                 .filter(nodeId -> hasCredit(nodeId, urgency))
                 .min(Comparator.comparing((Integer nodeId) -> !(staysLocal && nodeId == localNodeId))
+                        .thenComparing(this::isSaturated)
                         .thenComparingInt(nodeId -> getProcessor(nodeId).outstandingUrgentCount)
                         .thenComparing(health::getCondition)
                         .thenComparing(health::isFullyUsed)
@@ -83,8 +87,16 @@ final class ProcessorTable {
                         .thenComparingDouble(nodeId -> getCostNanos(nodeId, holderIds.contains(nodeId))));
     }
 
-    boolean hasLocalCredit(Urgency urgency) {
-        return hasCredit(context.environment().getNodeId(), urgency);
+    /** Whether the node is busier than its partners, and leaves a thread of the lowest priority almost no CPU. */
+    boolean isSaturated(int nodeId) {
+        return health.getCondition(nodeId) != NodeCondition.HEALTHY
+                && health.getReport(nodeId).cpuUtilization() >= ControlSettings.MAX_OFFLOAD_UTILIZATION;
+    }
+
+    /** Whether urgent ranges should wait for a credit of this node, rather than go to another. */
+    boolean shouldAwaitLocalCredit() {
+        int localNodeId = context.environment().getNodeId();
+        return !isSaturated(localNodeId) && !hasCredit(localNodeId, Urgency.DUE);
     }
 
     /** Sends {@code request}, which holds a credit of {@code nodeId} until the result completes. */

@@ -10,6 +10,7 @@ import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
 import io.stageflow.cluster.proto.RangeOutput;
 import io.stageflow.control.ControlSettings;
+import io.stageflow.control.peer.NodeCondition;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.BodyReference;
@@ -87,6 +88,9 @@ final class RangeScheduler {
     /** A former leader has this long to process its summaries. Its successor polls the coverage after 3 s. */
     private static final long HANDOVER_NANOS = Duration.ofSeconds(4).toNanos();
 
+    /** Outputs that queries would read within this time are not deferred, because reading them costs as much. */
+    private static final double QUERY_MEMORY_NANOS = 10e9;
+
     /** A range in progress. */
     private static final class Assignment {
         final Range range;
@@ -130,6 +134,11 @@ final class RangeScheduler {
     /** Summarized outputs up to this sequence do not wait for spare CPU. */
     private long lastUrgentSequence;
 
+    /** The unprocessed outputs that queries have visited, with a decay of {@code QUERY_MEMORY_NANOS}. */
+    private double queriedCount;
+
+    private long lastUpdateNanos;
+
     /** The outputs whose summaries the previous leader has. They are left to it until {@code handoverEndNanos}. */
     private final Range predecessorRange;
 
@@ -157,6 +166,7 @@ final class RangeScheduler {
                 context.outputs().getLastSequence(partitionId));
         this.overloadStartNanos = context.getNanoTime();
         this.overloadEndNanos = context.getNanoTime();
+        this.lastUpdateNanos = context.getNanoTime();
         this.lastOldSequence = history.getOldestSequence();
         this.predecessorRange = new Range(
                 history.findSequenceAtAge(context.getNanoTime(), RecordPush.RETENTION_NANOS) + 1,
@@ -194,6 +204,8 @@ final class RangeScheduler {
 
     void updateBacklog(long lastSequence, boolean isRefusing) {
         long nowNanos = context.getNanoTime();
+        queriedCount *= Math.exp((double) (lastUpdateNanos - nowNanos) / QUERY_MEMORY_NANOS);
+        lastUpdateNanos = nowNanos;
         isOverloaded = isRefusing || nowNanos - overloadEndNanos < 0;
         overloadStartNanos = isOverloaded ? overloadStartNanos : nowNanos;
         coverage.setLastSequence(lastSequence);
@@ -365,6 +377,7 @@ final class RangeScheduler {
     void recordQueriedOutputs(int count) {
         if (count >= MIN_URGENT_QUERY_LENGTH) {
             lastUrgentSequence = coverage.getLastSequence();
+            queriedCount += count;
         }
     }
 
@@ -380,7 +393,7 @@ final class RangeScheduler {
         boolean mayIdle = nowNanos - overloadStartNanos < ControlSettings.FULL_DEFERRAL_NANOS
                 ? usedShare < MAX_IDLE_SUMMARY_SHARE
                 : usedShare < MAX_LONG_IDLE_SUMMARY_SHARE && !isComplete;
-        return mayIdle || (usedShare < MAX_QUEUED_SUMMARY_SHARE && !processors.hasLocalCredit(Urgency.DUE));
+        return mayIdle || (usedShare < MAX_QUEUED_SUMMARY_SHARE && processors.shouldAwaitLocalCredit());
     }
 
     /** Returns false if there are no credits for all of a small remainder. */
@@ -391,7 +404,8 @@ final class RangeScheduler {
                 coverage.getLastSequence() + 1);
         return !isOverloaded
                 || !context.recordPush().hasReceivedSummaries()
-                || (double) SequenceSets.countSequences(remainder) > MAX_REMAINDER_CAP_SHARE * computeCapCount()
+                || (double) SequenceSets.countSequences(remainder)
+                        > MAX_REMAINDER_CAP_SHARE * computeCapCount() + queriedCount
                 || assignSequences(remainder, Urgency.DUE);
     }
 
@@ -411,6 +425,10 @@ final class RangeScheduler {
         boolean areAllLive = coverage.listLiveMembers().size() == coverage.members.size();
         SequenceSet missing = removeAssigned(removeNewest(coverage.findUncovered()));
         if (missing.isEmpty() && areAllLive) {
+            // An export would take the CPU that the member needs for new results.
+            if (listNodeIds(coverage.members).stream().anyMatch(this::isRefusingAlone)) {
+                return;
+            }
             missing = removeAssigned(removeNewest(coverage.findUnderReplicated()));
             if (copies.copyFromMember(missing)) {
                 return;
@@ -431,6 +449,10 @@ final class RangeScheduler {
                         .ifPresent(gap -> assignRange(gap, Urgency.REPAIR, List.of(member)));
             }
         }
+    }
+
+    private boolean isRefusingAlone(int nodeId) {
+        return health.isFullyUsed(nodeId) && health.getCondition(nodeId) == NodeCondition.BUSY;
     }
 
     /** Returns the last sequence that has waited long enough for its range to fill. */
@@ -534,7 +556,11 @@ final class RangeScheduler {
     private void sendAttempt(Assignment assignment, List<MemberView> holders, ProcessRangeRequest.Builder request) {
         // The summaries may favor another node. There may also be none left, because suspicion follows the clock.
         int processorId = selectProcessor(assignment, holders).orElse(assignment.preparedProcessorId);
-        request.setUrgency(assignment.urgency)
+        // A repeated range is the oldest of the backlog, and only members get it.
+        boolean needsPriority = assignment.urgency == Urgency.NORMAL
+                && !assignment.processorIds.isEmpty()
+                && processors.isSaturated(processorId);
+        request.setUrgency(needsPriority ? Urgency.DUE : assignment.urgency)
                 .setFillRatio(fillRatio)
                 .addAllHolderNodeIds(listNodeIds(holders))
                 .setHasEarlyResults(holders.stream().allMatch(holder -> holder.status.getHasEarlyResults()));

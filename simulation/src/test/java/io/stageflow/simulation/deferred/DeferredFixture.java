@@ -76,6 +76,8 @@ final class DeferredFixture {
     int laggingNodeId = -1;
     boolean isOverloaded;
     boolean pushesSummaries;
+    boolean areLowPrioritiesStarved;
+    int resultSizeBytes;
     int overloadedNodeId = -1;
 
     DeferredFixture(long seed) {
@@ -172,7 +174,7 @@ final class DeferredFixture {
         Replica replica = new Replica(environment);
         recordPushByNodeId.put(environment.getNodeId(), new RecordPush(environment, membership));
         DeferredRunner runner = new DeferredRunner(
-                environment,
+                StarvedExecutor.wrapEnvironment(environment, () -> areLowPrioritiesStarved),
                 rpc,
                 membership,
                 replica,
@@ -261,7 +263,7 @@ final class DeferredFixture {
             }
             SimulatedProcess.consumeCpu(environment, COST_NANOS);
             processedCounts[environment.getNodeId()]++;
-            return new byte[0];
+            return new byte[resultSizeBytes];
         }
 
         @Override
