@@ -105,4 +105,4 @@ With 4, a second at 55% of the CPU's speed in a storm also refuses no good sende
 The second row is a regression (SR1). A message takes longer in an overload, so a connection sends slower than its mail arrives, and more mail waits behind the open connections. After the surge the nodes work through that at full CPU for about 7 s,
 and refuse new connections meanwhile. A machine of the 300-node run showed the same 7 s. Without overload batching the row is 95-100%, and without cycles 100%. Its limit of 99% was marginal before: c5814c27 met it for 6 of the 12 lengths.
 
-Four stays, because a lasting overload matters more than the seconds after it. The limit is unchanged, in an expected failure.
+Four stays, because a lasting overload matters more than the seconds after it. [New mail now goes first after a surge](recovery-after-surge.md), which meets the unchanged limit.

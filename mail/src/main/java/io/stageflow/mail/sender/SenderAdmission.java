@@ -76,6 +76,7 @@ public final class SenderAdmission {
     private final SenderRegistry registry;
     private final Source<?> source;
     private final SenderUsage usage;
+    private final SurgeEndDetector surgeEnd;
     private final int maxConnectionCount;
     private final LongSupplier nanoClock;
     private final Long2IntOpenHashMap connectionCountsBySender = new Long2IntOpenHashMap();
@@ -92,6 +93,7 @@ public final class SenderAdmission {
         this.maxConnectionCount = maxConnectionCount;
         this.nanoClock = nanoClock;
         this.usage = new SenderUsage(nanoClock.getAsLong());
+        this.surgeEnd = new SurgeEndDetector(nanoClock.getAsLong());
         this.memoryPressureEndNanos = nanoClock.getAsLong();
         for (SenderClass senderClass : SenderClass.values()) {
             countsByClass.put(senderClass, new ClassCounts());
@@ -132,13 +134,15 @@ public final class SenderAdmission {
                 && ++unknownConnectionCount % PROMOTION_INTERVAL == 0;
         double priority = isPromoted ? SenderClass.GOOD.priority : computePriority(senderClass, senderKey);
         long nowNanos = nanoClock.getAsLong();
-        if (!source.admitPriority(
-                        isSurging(senderClass, senderKey, nowNanos)
-                                ? SURGING_CONNECTION_PRIORITY
-                                : applyFairShare(priority, isOverShare))
+        surgeEnd.recordAttempt(nowNanos);
+        boolean isSurging = isSurging(senderClass, senderKey, nowNanos);
+        if (!source.admitPriority(isSurging ? SURGING_CONNECTION_PRIORITY : applyFairShare(priority, isOverShare))
                 || connectionCount >= getConnectionLimit(senderClass, isOverShare, nowNanos)) {
             if (senderClass != SenderClass.BLOCKED) {
                 usage.recordRefusal(senderKey, nowNanos);
+            }
+            if (senderClass == SenderClass.GOOD && !isSurging) {
+                surgeEnd.recordGoodSenderRefusal();
             }
             registry.countAttempt(senderKey, false);
             getCounts(senderClass).refusedConnections.increment();
@@ -149,7 +153,7 @@ public final class SenderAdmission {
 
         connectionCountsBySender.addTo(senderKey, 1);
         connectionCount++;
-        return new Permit(addressHigh, addressLow, priority);
+        return new Permit(addressHigh, addressLow, priority, nowNanos);
     }
 
     public synchronized int getConnectionCount() {
@@ -212,6 +216,7 @@ public final class SenderAdmission {
         private final long addressLow;
         private final long senderKey;
         private final double connectionPriority;
+        private final long openNanos;
         private double messagePriority;
         private boolean hasRequestedMessage;
         private boolean hasFailedCommand;
@@ -219,11 +224,12 @@ public final class SenderAdmission {
         private long overloadCount;
         private long floodedCount;
 
-        private Permit(long addressHigh, long addressLow, double connectionPriority) {
+        private Permit(long addressHigh, long addressLow, double connectionPriority, long openNanos) {
             this.addressHigh = addressHigh;
             this.addressLow = addressLow;
             this.senderKey = SenderKeys.createKey(addressHigh, addressLow);
             this.connectionPriority = connectionPriority;
+            this.openNanos = openNanos;
         }
 
         /** Returns a future that succeeds when {@link #isBlocked} reflects the blocklists. Does not block. */
@@ -270,6 +276,14 @@ public final class SenderAdmission {
             return priority < applyFairShare(SenderClass.GOOD.priority, /* isOverShare= */ true)
                     ? 0
                     : priority + getBonus();
+        }
+
+        /** Whether the next message lets those of newer connections go first. See {@link SurgeEndDetector}. */
+        boolean isLeftFromSurge() {
+            synchronized (SenderAdmission.this) {
+                return connectionPriority < SenderClass.TRUSTED.priority
+                        && surgeEnd.isLeftFromSurge(openNanos, nanoClock.getAsLong());
+            }
         }
 
         private double getBonus() {

@@ -1,6 +1,7 @@
 package io.stageflow.mail.sender;
 
 import io.stageflow.core.graph.Source;
+import io.stageflow.core.graph.SourceSession;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -13,6 +14,9 @@ import java.util.function.LongSupplier;
  *
  * <p>A refusal costs a round trip, and the sender's next message follows at once. A waiting message costs nothing, and
  * keeps the window full, so the node refuses new connections instead. See journal/waiting-at-mail.md.
+ *
+ * <p>After a surge, the messages of its connections first yield: they wait until the node refuses nobody. New mail is
+ * then accepted while they drain, and they are only delayed. See {@link SurgeEndDetector}.
  */
 public final class WaitingMessages {
     /** Runs tasks on the owning event loop. */
@@ -22,8 +26,15 @@ public final class WaitingMessages {
 
     static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+    /** The longest time for which a message yields. {@link #TIMEOUT} starts after it. */
+    static final Duration YIELD_TIMEOUT = Duration.ofSeconds(1);
+
+    /** A message yields from this load, which a window reaches just before it is full. */
+    private static final double YIELD_LOAD = 0.8 * SourceSession.PRIORITY_STEP;
+
     private static final long POLL_INTERVAL_NANOS = 5_000_000;
 
+    /** The message yields until {@code startNanos}. */
     private record Entry(double priority, long startNanos, Runnable callback) {}
 
     private final Source<?> source;
@@ -48,6 +59,11 @@ public final class WaitingMessages {
      */
     public void awaitTurn(SenderAdmission.Permit permit, Runnable callback) {
         double priority = permit.getWaitingPriority();
+        if (priority > 0 && permit.isLeftFromSurge() && mustYield()) {
+            entriesByPermit.put(permit, new Entry(priority, nanoClock.getAsLong() + YIELD_TIMEOUT.toNanos(), callback));
+            schedulePoll();
+            return;
+        }
         if (priority == 0 || (priority > maxPriority && !mustWait(priority))) {
             callback.run();
             return;
@@ -66,6 +82,11 @@ public final class WaitingMessages {
         return !source.admitPriority(priority) && Double.isFinite(source.getLoad());
     }
 
+    private boolean mustYield() {
+        double load = source.getLoad();
+        return load > YIELD_LOAD && Double.isFinite(load);
+    }
+
     private void schedulePoll() {
         if (!isPolling && !entriesByPermit.isEmpty()) {
             isPolling = true;
@@ -79,6 +100,9 @@ public final class WaitingMessages {
         long nowNanos = nanoClock.getAsLong();
         for (Iterator<Entry> entries = entriesByPermit.values().iterator(); entries.hasNext(); ) {
             Entry entry = entries.next();
+            if (nowNanos - entry.startNanos() < 0 && mustYield()) {
+                continue;
+            }
             if (nowNanos - entry.startNanos() < TIMEOUT.toNanos()
                     && (entry.priority() <= maxPriority || mustWait(entry.priority()))) {
                 maxPriority = Math.max(maxPriority, entry.priority());

@@ -201,19 +201,6 @@ class ClosedLoopTest {
 
     @Test
     void prefersLegitimateMailInASurgeAndIndexesItAfterwards() {
-        var _ = checkSurgeAndMeasureRecovery();
-    }
-
-    @Test
-    @ExpectedFailure(issue = "SR1", message = "accepted share after the surge")
-    void acceptsAllMailFourSecondsAfterASurge() {
-        assertThat(checkSurgeAndMeasureRecovery())
-                .as("accepted share after the surge")
-                .isGreaterThan(0.99);
-    }
-
-    /** Returns the accepted share at half of peak, from 4 s after the surge. */
-    private static double checkSurgeAndMeasureRecovery() {
         MailCluster cluster = new MailCluster(6);
         double peak = SimulatedSenders.computePeak(cluster, Mix.INBOUND);
         SimulatedSenders senders = new SimulatedSenders(cluster, Mix.INBOUND, peak / 2);
@@ -224,9 +211,8 @@ class ClosedLoopTest {
         assertThat(senders.acceptedSpamCount).isLessThan(senders.acceptedCount / 10);
         senders.setRate(peak / 2);
         senders.measureAcceptedShare(4);
-        double acceptedShare = senders.measureAcceptedShare(15);
+        assertThat(senders.measureAcceptedShare(15)).isGreaterThan(0.99);
         assertThat(cluster.machines.readMetric("deferred_backlog_age_seconds")).allMatch(seconds -> seconds < 5);
-        return acceptedShare;
     }
 
     @Test

@@ -77,6 +77,28 @@ class WaitingMessagesTest {
         assertThat(releasedNames).containsExactly("good");
     }
 
+    @Test
+    void delaysAConnectionOfASurgeBehindNewOnesUntilTheYieldTimeout() {
+        IpRange address = IpRange.parseRange(GOOD);
+        var permit = (SenderAdmission.Permit) admission.admitConnection(address.high(), address.low());
+        source.setLoad(FULL_LOAD);
+        for (int attempt = 0; attempt < 2005; attempt++) {
+            nowNanos += attempt < 2000 ? 1_000_000 : 100_000_000;
+            IpRange sender = attempt % 100 == 0 ? address : IpRange.parseRange(UNKNOWN);
+            var _ = admission.admitConnection(sender.high(), sender.low());
+        }
+        source.setLoad(1);
+        waitingMessages.awaitTurn(permit, () -> releasedNames.add("old"));
+        sendMail("new", GOOD, 1);
+        source.setLoad(1);
+        nowNanos += WaitingMessages.YIELD_TIMEOUT.toNanos() - 1;
+        timers.remove().run();
+        assertThat(releasedNames).containsExactly("new");
+        nowNanos++;
+        timers.remove().run();
+        assertThat(releasedNames).containsExactly("new", "old");
+    }
+
     /** Opens a connection to an idle node, and sends MAIL at {@code load}. A released message fills the window. */
     private void sendMail(String name, String sender, double load) {
         IpRange address = IpRange.parseRange(sender);
