@@ -9,6 +9,11 @@ public interface EventLoop extends Executor, Clock {
     @Override
     void execute(Runnable task);
 
+    /** Like {@link #execute}, for a task that a client waits for. A busy loop runs it before its next cycle. */
+    default void executePromptly(Runnable task) {
+        execute(task);
+    }
+
     /** Runs {@code task} after {@code delayNanos}. Thread-safe. */
     Timer schedule(long delayNanos, Runnable task);
 

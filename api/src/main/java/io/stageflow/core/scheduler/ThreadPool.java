@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Condition;
@@ -57,7 +58,7 @@ public final class ThreadPool implements TaskExecutor {
 
     @Override
     public <T> CompletableFuture<T> submit(Priority priority, Callable<T> callable) {
-        Task<T> task = new Task<>(callable);
+        Task<T> task = new Task<>(priority, callable);
         lock.lock();
         try {
             queue.add(priority, task);
@@ -143,18 +144,20 @@ public final class ThreadPool implements TaskExecutor {
 
     private final class Task<T> extends CompletableFuture<T> {
         private final Callable<T> callable;
+        private final Executor completionExecutor;
         private final AtomicBoolean holdsSlot = new AtomicBoolean();
 
-        Task(Callable<T> callable) {
+        Task(Priority priority, Callable<T> callable) {
+            this.completionExecutor = priority == Priority.INTERACTIVE ? eventLoop::executePromptly : eventLoop;
             this.callable = callable;
         }
 
         void run() {
             try {
                 T result = callable.call();
-                eventLoop.execute(() -> complete(result));
+                completionExecutor.execute(() -> complete(result));
             } catch (Exception | Error failure) {
-                eventLoop.execute(() -> completeExceptionally(failure));
+                completionExecutor.execute(() -> completeExceptionally(failure));
             }
         }
 

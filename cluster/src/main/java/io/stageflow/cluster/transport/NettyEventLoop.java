@@ -41,6 +41,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
 
     @Override
+    public void executePromptly(Runnable task) {
+        execute(task);
+        nettyLoop.requestPass();
+    }
+
+    @Override
     public Timer schedule(long delayNanos, Runnable task) {
         ScheduledFuture<?> future = nettyLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
         return () -> future.cancel(false);
