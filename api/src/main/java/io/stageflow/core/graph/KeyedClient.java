@@ -36,6 +36,12 @@ public interface KeyedClient {
     }
 
     /**
+     * Announces that a command for {@code key} will probably follow within seconds. A node that has not contacted the
+     * key's partition for a minute does so now, which saves that command a round trip.
+     */
+    default void prepareCommand(String key) {}
+
+    /**
      * Whether a rolling upgrade of the cluster is unfinished, so that partitions keep their
      * {@linkplain KeyedStage#getVersion version}. Afterwards, each switches within seconds if all its members run.
      */

@@ -115,6 +115,12 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
     }
 
     @Override
+    public void prepareCommand(String key) {
+        Graph.checkKey(key);
+        eventLoop.execute(() -> groups.prepareCommand(membership.getMap().findPartitionId(key)));
+    }
+
+    @Override
     public boolean isUpgradePending() {
         return membership.getMap().formatVersion() < FormatVersions.NEWEST;
     }

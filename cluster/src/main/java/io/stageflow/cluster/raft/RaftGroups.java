@@ -32,6 +32,9 @@ public interface RaftGroups {
         return replicateWithDeadline(groupId, operation, timeout);
     }
 
+    /** Finds the leader and reads its clock, if {@link #replicateWithDeadline} would otherwise have to. */
+    default void prepareCommand(int groupId) {}
+
     /** Runs a linearizable query on the leader (I8). Fails as {@link #replicate} does. */
     CompletableFuture<byte[]> runQuery(int groupId, byte[] query, Duration timeout);
 

@@ -235,6 +235,9 @@ final class ImapSession implements Runnable {
                 } finally {
                     countSession(login != null);
                 }
+                context.runtime()
+                        .getKeyedClient()
+                        .prepareCommand(requireAccount().mailbox());
                 return "CAPABILITY " + listCapabilities();
             }
             case "UNAUTHENTICATE" -> {

@@ -98,6 +98,48 @@ class WitnessQueryTest {
         assertDeposedLeaderIsIgnored(query);
     }
 
+    @Test
+    void commandTakesOneRoundTripAfterAPreparationAndTwoWithAStaleClockSample() {
+        network.setNodeDelay(outsiderId, LINK_DELAY);
+        cluster.simulation.advanceTime(Duration.ofSeconds(100));
+        assertThat(measureCommand()).isBetween(LINK_DELAY.multipliedBy(4), LINK_DELAY.multipliedBy(6));
+
+        cluster.simulation.advanceTime(Duration.ofSeconds(100));
+        prepareCommand();
+        cluster.simulation.advanceTime(LINK_DELAY.multipliedBy(3));
+        assertThat(measureCommand()).isBetween(LINK_DELAY.multipliedBy(2), LINK_DELAY.multipliedBy(3));
+
+        cluster.simulation.advanceTime(Duration.ofSeconds(100));
+        prepareCommand();
+        cluster.simulation.advanceTime(LINK_DELAY.multipliedBy(3).dividedBy(2));
+        assertThat(measureCommand())
+                .as("a command waits for the rest of its preparation")
+                .isLessThan(LINK_DELAY.multipliedBy(4));
+    }
+
+    @Test
+    void commandReachesTheSuccessorOfALeaderThatIgnoresItsPreparation() {
+        cluster.simulation.advanceTime(Duration.ofSeconds(100));
+        cluster.nodes.getMachine(leaderId).pause();
+        var _ = replicateOperation(followerIds.getFirst());
+        prepareCommand();
+
+        assertThat(measureCommand()).isLessThan(Duration.ofSeconds(1));
+    }
+
+    private void prepareCommand() {
+        RaftCluster.Node node = cluster.nodes.getNode(outsiderId);
+        node.environment().getEventLoop().execute(() -> node.groups().prepareCommand(GROUP_ID));
+    }
+
+    private Duration measureCommand() {
+        long startNanos = cluster.simulation.getNanoTime();
+        byte[] operation = SequenceStateMachine.encodeNumber(++cluster.lastOperationId, 100);
+        var _ = awaitSequence(
+                submitRequest(outsiderId, node -> node.groups().replicateWithDeadline(GROUP_ID, operation, TIMEOUT)));
+        return Duration.ofNanos(cluster.simulation.getNanoTime() - startNanos);
+    }
+
     private void assertDeposedLeaderIsIgnored(Function<RaftCluster.Node, CompletableFuture<byte[]>> query) {
         followerIds.forEach(followerId -> blockLinks(leaderId, followerId));
         cluster.nodes.getMachine(leaderId).pause();

@@ -10,6 +10,13 @@ record LeaderClockSample(LeaderTime time, long receiveNanos) {
     /** The leader's clock may run slower than this node's by one part in this many. */
     private static final int DRIFT_DIVISOR = 10;
 
+    private static final long MAX_AGE_NANOS = 75_000_000_000L;
+
+    /** Whether the deadline of a command with a timeout of 10 s could soon be too early for its request to arrive. */
+    boolean isStale(long nowNanos) {
+        return equals(UNKNOWN) || nowNanos - receiveNanos > MAX_AGE_NANOS;
+    }
+
     /** Returns a time that the leader's clock has reached when this node's shows {@code deadlineNanos}. */
     LeaderTime convertDeadline(long deadlineNanos) {
         long elapsedNanos = deadlineNanos - receiveNanos;

@@ -39,6 +39,8 @@ public final class RequestRouter {
     private static final long UNAVAILABLE_RETRY_DELAY_NANOS =
             Duration.ofMillis(700).toNanos();
     private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(2).toNanos();
+    private static final long MAX_PREPARATION_WAIT_NANOS =
+            Duration.ofMillis(150).toNanos();
     private static final long BASE_RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
     /**
@@ -90,6 +92,9 @@ public final class RequestRouter {
 
         LeaderClockSample leaderClock = LeaderClockSample.UNKNOWN;
         long lastLookupNanos;
+
+        /** The last lookup of {@link #prepareCommand}. It never fails. */
+        CompletableFuture<?> preparation = CompletableFuture.completedFuture(null);
 
         /** Whether a request has timed out since the last success or change of leader. */
         boolean isUnavailable;
@@ -146,8 +151,47 @@ public final class RequestRouter {
         request.attemptTimeoutNanos = Math.max(request.attemptTimeoutNanos, timeout.toNanos() / 2);
         route.pendingRequests.add(request);
         activeRoutes.add(route);
-        sendRequest(route, request);
+        if (kind.hasDeadline() && !route.preparation.isDone()) {
+            sendAfterPreparation(route, request);
+        } else {
+            sendRequest(route, request);
+        }
         return request.future;
+    }
+
+    /**
+     * Asks the probable leader for its clock, unless this node has a recent sample. The leader would refuse a command
+     * without one, and a node of a large cluster has none for most groups.
+     */
+    public void prepareCommand(int groupId) {
+        Route route = getRoute(groupId);
+        if (route.preparation.isDone()
+                && route.leaderClock.isStale(eventLoop.getNanoTime())
+                && reachability.isReachable(route.targetId)) {
+            route.preparation = requestHint(route.targetId, route).exceptionally(_ -> null);
+        }
+    }
+
+    /** The wait is limited, because only a sent request makes the router look for another leader. */
+    private void sendAfterPreparation(Route route, Request request) {
+        request.targetId = route.targetId;
+        request.receiverId = route.targetId;
+        request.isBackingOff = true;
+        Runnable sendFirstAttempt = () -> {
+            if (request.attemptCount == 0 && !request.future.isDone()) {
+                sendRequest(route, request);
+            }
+        };
+        EventLoop.Timer timer = eventLoop.schedule(
+                Math.min(MAX_PREPARATION_WAIT_NANOS, request.deadlineNanos - request.startNanos), sendFirstAttempt);
+        Futures.handleResult(
+                context.environment,
+                route.preparation,
+                _ -> {
+                    timer.cancel();
+                    sendFirstAttempt.run();
+                },
+                context.environment::halt);
     }
 
     /** Records that {@code leaderId} leads in {@code term}, and redirects the pending requests if that is news. */
@@ -227,16 +271,29 @@ public final class RequestRouter {
         Futures.handleResult(
                 context.environment,
                 Futures.awaitAll(lateRoutes.stream()
-                        .map(route -> context.rpc
-                                .call(
-                                        nodeId,
-                                        RaftMethods.FIND_LEADER,
-                                        RaftMethods.createRequest(route.groupId, List.of()),
-                                        LOOKUP_TIMEOUT)
-                                .thenAccept(response -> applyHint(route, response.message())))
+                        .map(route -> requestHint(nodeId, route))
                         .toList()),
                 _ -> endLookup.run(),
                 _ -> endLookup.run());
+    }
+
+    private CompletableFuture<?> requestHint(int nodeId, Route route) {
+        return context.rpc
+                .call(
+                        nodeId,
+                        RaftMethods.FIND_LEADER,
+                        RaftMethods.createRequest(route.groupId, List.of()),
+                        LOOKUP_TIMEOUT)
+                .thenAccept(response -> {
+                    recordLeaderClock(route, response.message());
+                    applyHint(route, response.message());
+                });
+    }
+
+    private void recordLeaderClock(Route route, LeaderHint hint) {
+        if (hint.hasTime()) {
+            route.leaderClock = new LeaderClockSample(hint.getTime(), eventLoop.getNanoTime());
+        }
     }
 
     private void recordLookup(int nodeId, long sendTimeNanos) {
@@ -290,10 +347,7 @@ public final class RequestRouter {
                         new Packet<>(message.build(), List.of(request.payload)),
                         timeout),
                 response -> {
-                    if (response.message().hasTime()) {
-                        route.leaderClock =
-                                new LeaderClockSample(response.message().getTime(), eventLoop.getNanoTime());
-                    }
+                    recordLeaderClock(route, response.message());
                     if (response.attachments().isEmpty()) {
                         handleRefusal(route, request, attempt, response.message());
                         return;

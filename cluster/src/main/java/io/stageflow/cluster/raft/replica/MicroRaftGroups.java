@@ -159,6 +159,11 @@ public final class MicroRaftGroups implements RaftGroups {
         return submitOperation(groupId, operation, timeout, RequestKind.COMMAND_OR_QUERY);
     }
 
+    @Override
+    public void prepareCommand(int groupId) {
+        router.prepareCommand(groupId);
+    }
+
     private CompletableFuture<byte[]> submitOperation(
             int groupId, byte[] operation, Duration timeout, RequestKind kind) {
         if (operation.length > MAX_OPERATION_SIZE_BYTES) {
