@@ -61,6 +61,10 @@ final class FetchCommand {
     private boolean readsExcerpts;
     private boolean readsOnlyBodyStructures;
     private boolean setsSeen;
+
+    /** Whether the synchronization after this command starts before its last bodies are read. */
+    private boolean overlapsSynchronization;
+
     private long lostCount;
     private long unreadableCount;
 
@@ -89,6 +93,7 @@ final class FetchCommand {
             itemNames.add("MODSEQ");
         }
         selectContent();
+        overlapsSynchronization = readsBodies && !usesUids && !setsSeen;
         OptionalLong currentCount = OptionalLong.empty();
         if (modifiers.isPresent()) {
             numbers = modifiers.get().selectNumbers(setText, usesUids);
@@ -149,6 +154,9 @@ final class FetchCommand {
             CompletableFuture<MailboxReply> nextReply = readsAhead && !batch.isEmpty()
                     ? folder.startRequest(client -> client.readMessages(folder.folderId, batch))
                     : null;
+            if (batch.isEmpty() && overlapsSynchronization) {
+                folder.startSynchronization();
+            }
             window.startBatch(reply, nextReply);
             writtenCount += writeBatch(reply, window);
             if (batch.isEmpty()) {

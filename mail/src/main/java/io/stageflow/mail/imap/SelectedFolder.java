@@ -63,6 +63,10 @@ final class SelectedFolder {
     /** The folder's state after the running command's last reply, if only new messages were unreported then. */
     private @Nullable FolderState stateWithNewMessages;
 
+    /** The query of {@link #startSynchronization} in the running command. */
+    private @Nullable CompletableFuture<MailboxReply> earlyChanges;
+
+    private final RecentClaims recentClaims = new RecentClaims(this);
     private @Nullable List<String> announcedKeywords;
 
     /** Selects the folder and writes the untagged responses of SELECT. */
@@ -264,6 +268,23 @@ final class SelectedFolder {
     /** Called when a command ends or fails. Its reply could lack messages that the next command must include (I8). */
     void discardLastReply() {
         stateWithNewMessages = null;
+        earlyChanges = null;
+        recentClaims.ignoreFailure();
+    }
+
+    /**
+     * Starts the requests that {@link #synchronize} will need after the running command's last reply. The command must
+     * change nothing afterwards.
+     */
+    void startSynchronization() {
+        if (stateWithNewMessages != null) {
+            recentClaims.startClaim(CompletableFuture.completedFuture(stateWithNewMessages));
+        } else if (!wasCurrentAtLastReply) {
+            long changeNumber = state.getChangeNumber();
+            long knownReplayCount = replayCount;
+            earlyChanges = startRequest(reader -> readChanges(reader, changeNumber, knownReplayCount));
+            recentClaims.startClaim(earlyChanges.thenApply(MailboxReply::getState));
+        }
     }
 
     MailboxReply readMessages(List<Long> batch, boolean includesHeaderExcerpts) throws IOException {
@@ -290,12 +311,18 @@ final class SelectedFolder {
         return unreportedExpunges;
     }
 
-    /** A replay can take change numbers back, so only a snapshot shows its effect. */
     private MailboxReply readChanges() {
-        MailboxReply reply = client.runQuery(createQuery().setChangesAfter(state.getChangeNumber()));
-        return reply.getReplayCount() == replayCount || reply.getIsSnapshot()
+        return earlyChanges == null
+                ? readChanges(client, state.getChangeNumber(), replayCount)
+                : finishRequest(earlyChanges);
+    }
+
+    /** A replay can take change numbers back, so only a snapshot shows its effect. */
+    private MailboxReply readChanges(MailboxClient reader, long changeNumber, long knownReplayCount) {
+        MailboxReply reply = reader.runQuery(createQuery().setChangesAfter(changeNumber));
+        return reply.getReplayCount() == knownReplayCount || reply.getIsSnapshot()
                 ? reply
-                : client.runQuery(createQuery().setSnapshot(true));
+                : reader.runQuery(createQuery().setSnapshot(true));
     }
 
     private void addUnreportedExpunges(MailboxReply reply, SequenceSet expungedUids) {
@@ -338,6 +365,9 @@ final class SelectedFolder {
         announceKeywords(reply.getState());
         SequenceSet expungedUids = FolderUids.collectExpungedUids(reply);
         if (reply.getReplayCount() != replayCount || reply.getState().getChangeNumber() > state.getChangeNumber()) {
+            if (reply.getState().getLastUid() > state.getLastUid()) {
+                recentClaims.startClaim(CompletableFuture.completedFuture(reply.getState()));
+            }
             reportFlagChanges(reply);
             addUnreportedExpunges(reply, expungedUids);
         }
@@ -451,18 +481,10 @@ final class SelectedFolder {
     private void addMessages(FolderState newState, SequenceSet expungedUids) throws IOException {
         SequenceSet newUids = SequenceSets.computeDifference(
                 SequenceSets.createRange(state.getLastUid() + 1, newState.getLastUid() + 1), expungedUids);
-        long lastClaimedUid = newState.getLastClaimedUid();
-        if (!isReadOnly && lastClaimedUid < newState.getLastUid()) {
-            lastClaimedUid = client.executeCommand(
-                            createCommand(List.of()).setClaimRecentUpToUid(newState.getLastUid()))
-                    .getState()
-                    .getLastClaimedUid();
-        }
+        recentUids.addAll(SequenceSets.computeIntersection(newUids, recentClaims.collectRecentUids(newState)));
         SequenceSet uids = view.copyUids();
         uids.addAll(newUids);
         view = new UidView(uids, newState.getUidBase());
-        newUids.removeRange(1, lastClaimedUid + 1);
-        recentUids.addAll(newUids);
         connection.writeLine("* " + view.getMessageCount() + " EXISTS");
         connection.writeLine("* " + SequenceSets.countSequences(recentUids) + " RECENT");
     }

@@ -2,12 +2,14 @@ package io.stageflow.mail.imap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.mailbox.InterceptingClient;
 import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.TimeUnit;
@@ -71,6 +73,44 @@ class RoundTripCountTest {
         }
         assertThat(client.runCommand("SEARCH BODY plum")).isEqualTo("* 3 EXISTS\n* 3 RECENT\n* SEARCH 3\n");
         assertThat(requestNames).hasSize(6).endsWith("CHANGES_AFTER").element(2).isEqualTo(CLAIM);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"FETCH 2 BODY.PEEK[]", "STORE 2 +FLAGS (\\Seen)", "NOOP"})
+    void claimOverlapsWithTheReadOfChangedFlags(String command) throws IOException {
+        fixture.selectInbox().runCommand("STORE 1 +FLAGS (\\Flagged)");
+        fixture.deliverMessage("\nfig");
+        CyclicBarrier bothSent = new CyclicBarrier(2);
+        InterceptingClient.Interceptor awaitOther =
+                InterceptingClient.runBefore(() -> bothSent.await(20, TimeUnit.SECONDS));
+        fixture.requests.interceptCommand(request -> request.hasClaimRecentUpToUid(), awaitOther);
+        fixture.requests.interceptQuery(
+                query -> query.hasMessages() && requestNames.contains("CHANGES_AFTER"), awaitOther);
+
+        assertThat(client.runCommand(command))
+                .contains("* 1 FETCH (UID 1 FLAGS (\\Flagged \\Recent))\n* 4 EXISTS\n* 3 RECENT\n");
+    }
+
+    @Test
+    void claimOfAFailedCommandCountsInTheNext() throws IOException {
+        fixture.selectInbox().runCommand("STORE 1 +FLAGS (\\Flagged)");
+        fixture.deliverMessage("\nfig");
+        fixture.requests.interceptQuery(
+                StateQuery::hasMessages, _ -> CompletableFuture.failedFuture(new UnavailableException("injected")));
+
+        assertThat(client.runCommand("STORE 2 +FLAGS.SILENT (\\Seen)")).isEmpty();
+        fixture.deliverMessage("\nlime");
+        assertThat(client.runCommand("NOOP")).endsWith("* 5 EXISTS\n* 4 RECENT\n");
+    }
+
+    @Test
+    void failedEarlyClaimIsRepeatedByTheNextCommand() throws IOException {
+        fixture.requests.interceptCommand(
+                request -> request.hasClaimRecentUpToUid(),
+                _ -> CompletableFuture.failedFuture(new UnavailableException("injected")));
+
+        assertThat(client.runCommand("FETCH 2 BODY.PEEK[]")).contains("pear").doesNotContain("EXISTS");
+        assertThat(client.runCommand("NOOP")).isEqualTo("* 3 EXISTS\n* 3 RECENT\n");
     }
 
     @Test
