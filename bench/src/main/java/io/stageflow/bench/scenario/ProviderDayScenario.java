@@ -35,7 +35,7 @@ final class ProviderDayScenario {
     private static final double READERS_MAIL_SHARE = 0.1;
 
     private static final double NOTIFICATIONS_PER_SECOND = 2;
-    private static final double FILL_DELIVERIES_PER_NODE_SECOND = 2_000;
+    private static final double FILL_DELIVERIES_PER_NODE_SECOND = 8_000;
     private static final double FILL_MESSAGES_PER_NODE_SECOND = 200;
     private static final Duration FILL_STALL_TIMEOUT = Duration.ofMinutes(2);
     private static final double FIRST_RATE_PER_CORE = 10;
@@ -129,6 +129,8 @@ final class ProviderDayScenario {
             var _ = runStep("warm_up", rate, run.options.warmUp, idle);
             run.limitCpu();
             double failedRate = Double.POSITIVE_INFINITY;
+            // The steps start small from a rate that the user expects to be near the result.
+            double factor = run.options.rates.isEmpty() ? 2 : 1 + RATE_TOLERANCE;
             for (int stepCount = 0; stepCount < MAX_STEP_COUNT; stepCount++) {
                 Step step = runStep("provider_day", rate, duration, idle);
                 System.out.printf(
@@ -138,10 +140,11 @@ final class ProviderDayScenario {
                 } else {
                     failedRate = rate;
                 }
-                if (best != null && failedRate <= best.rate() * (1 + RATE_TOLERANCE)) {
+                if (best != null && failedRate <= Math.nextUp(best.rate()) * (1 + RATE_TOLERANCE)) {
                     break;
                 }
-                rate = best == null ? rate / 2 : Math.min(2 * rate, Math.sqrt(best.rate() * failedRate));
+                rate = best == null ? rate / factor : Math.min(factor * rate, Math.sqrt(best.rate() * failedRate));
+                factor = stepCount == 0 ? factor : Math.min(2, factor * factor);
             }
             run.requireThat(idle.getFailureCount() == 0, "sessionCount=" + idle.getFailureCount() + " in IDLE failed");
         }
