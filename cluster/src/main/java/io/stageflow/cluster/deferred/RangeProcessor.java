@@ -54,6 +54,10 @@ final class RangeProcessor {
     /** A task of low priority delays nothing, and its successor must wait for the event loop. */
     private static final long LOW_PRIORITY_TASK_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** Summaries are not deferred, and at the lowest priority a saturated node needs 15 s for a range of them. */
+    private static final long MAX_LOW_PRIORITY_SUMMARY_NANOS =
+            Duration.ofSeconds(2).toNanos();
+
     private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
     /** A range ends early after this time, or when its batch is full; the scheduler assigns the remainder again. */
     private static final long MAX_JOB_NANOS = Duration.ofSeconds(5).toNanos();
@@ -311,9 +315,14 @@ final class RangeProcessor {
                     });
         }
 
-        /** A job that keeps a due one waiting inherits its priority. */
+        /** A job that keeps a due one waiting inherits its priority. A late one with summaries is due itself. */
         private Priority selectTaskPriority() {
-            return waitingJobs.stream().anyMatch(job -> job.priority == Priority.DUE) ? Priority.DUE : priority;
+            boolean isLate = priority == Priority.DEFERRED
+                    && 2 * summariesBySequence.size() > outputs.size()
+                    && context.getNanoTime() - arrivalNanos > MAX_LOW_PRIORITY_SUMMARY_NANOS;
+            return isLate || waitingJobs.stream().anyMatch(job -> job.priority == Priority.DUE)
+                    ? Priority.DUE
+                    : priority;
         }
 
         private static boolean hasRoom(DeferredBatch batch, KeyedOutput output, double maxFillRatio) {

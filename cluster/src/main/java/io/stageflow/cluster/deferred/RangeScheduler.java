@@ -491,8 +491,17 @@ final class RangeScheduler {
         candidates.sort(Comparator.<MemberView>comparingDouble(member -> Math.max(getStoreNanos(member), slowNanos))
                 .thenComparing(member -> health.getCondition(member.nodeId)));
         int copyCount = liveCount - candidates.size();
-        candidates.removeIf(member -> member.hasFailed || isAvoided(member));
+        candidates.removeIf(member -> member.hasFailed || (isAvoided(member) && !isEquallyLoaded(member)));
         return candidates.subList(0, Math.clamp(2L - copyCount, 0, candidates.size()));
+    }
+
+    /**
+     * Whether a slow member has no less CPU to spare than the others. A single copy would need an export later, and
+     * would count as a backlog whenever its holder misses two polls.
+     */
+    private boolean isEquallyLoaded(MemberView member) {
+        return !health.isStarved(member.nodeId)
+                && listNodeIds(coverage.members).stream().allMatch(processors::isSaturated);
     }
 
     private double getStoreNanos(MemberView member) {

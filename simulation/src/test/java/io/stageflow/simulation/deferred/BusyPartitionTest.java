@@ -3,6 +3,7 @@ package io.stageflow.simulation.deferred;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A partition whose members have less spare CPU than the other nodes. See journal/hot-partition.md. */
@@ -27,7 +28,7 @@ class BusyPartitionTest {
     @Test
     void saturatedMemberGetsNoRangeOfTheBacklog() {
         int saturatedId = fixture.memberIds.get(1);
-        fixture.overloadedNodeId = saturatedId;
+        fixture.overloadedNodeIds.add(saturatedId);
         fixture.emitOutputs(100, 5);
         long processedCount = fixture.processedCounts[saturatedId];
 
@@ -35,6 +36,17 @@ class BusyPartitionTest {
         fixture.awaitTwoCopies(Duration.ofSeconds(20));
 
         assertThat(fixture.processedCounts[saturatedId]).isEqualTo(processedCount);
+    }
+
+    @Test
+    void membersThatAreEquallyLoadedKeepTwoCopiesWhileTwoAreSlow() {
+        fixture.overloadedNodeIds.addAll(fixture.memberIds);
+        List<Integer> slowIds = fixture.memberIds.subList(1, 3);
+        slowIds.forEach(nodeId -> fixture.cluster.getNetwork().setNodeDelay(nodeId, Duration.ofMillis(200)));
+        fixture.emitOutputs(500, 40);
+
+        assertThat(slowIds).allMatch(fixture.peerHealthByNodeId.get(fixture.leaderId)::isSlow);
+        assertThat(fixture.getLeaderMetric("deferred_under_replicated_items")).isLessThan(5000);
     }
 
     @Test

@@ -33,8 +33,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -78,7 +80,7 @@ final class DeferredFixture {
     boolean pushesSummaries;
     boolean areLowPrioritiesStarved;
     int resultSizeBytes;
-    int overloadedNodeId = -1;
+    final Set<Integer> overloadedNodeIds = new HashSet<>();
 
     DeferredFixture(long seed) {
         this(seed, false);
@@ -169,7 +171,7 @@ final class DeferredFixture {
                 environment, rpc, new ClusterMap(map.epoch(), map.nodes(), map.copysets(), List.of(0), 0));
         membership.startHeartbeats();
         peerHealthByNodeId.put(environment.getNodeId(), membership.getPeerHealth());
-        BooleanSupplier isRefusing = () -> isOverloaded || environment.getNodeId() == overloadedNodeId;
+        BooleanSupplier isRefusing = () -> isOverloaded || overloadedNodeIds.contains(environment.getNodeId());
         membership.getPeerHealth().setOverloadSignal(isRefusing);
         Replica replica = new Replica(environment);
         recordPushByNodeId.put(environment.getNodeId(), new RecordPush(environment, membership));

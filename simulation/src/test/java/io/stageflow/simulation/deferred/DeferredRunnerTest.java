@@ -87,7 +87,7 @@ class DeferredRunnerTest {
     @Test
     void partnersProcessTheOutputsOfALeaderThatIsOverloadedAlone() {
         fixture.emitOutputs(500, 10);
-        fixture.overloadedNodeId = fixture.leaderId;
+        fixture.overloadedNodeIds.add(fixture.leaderId);
         fixture.emitOutputs(500, 5);
         long leaderCount = fixture.processedCounts[fixture.leaderId];
 
