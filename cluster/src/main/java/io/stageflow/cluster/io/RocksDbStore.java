@@ -42,8 +42,13 @@ import org.slf4j.LoggerFactory;
  * in write order and a crash leaves a prefix of the batches.
  */
 public final class RocksDbStore implements KeyValueStore, AutoCloseable {
-    private static final int MEMTABLE_COUNT = 3;
-    private static final long MAX_MEMTABLE_SIZE_BYTES = 64L << 20;
+    /**
+     * Each should hold the writes of one segment of the Raft log, whose end forces a flush. That flush would otherwise
+     * leave a second, small file in level 0.
+     */
+    private static final int MEMTABLE_COUNT = 2;
+
+    private static final long MAX_MEMTABLE_SIZE_BYTES = 96L << 20;
     /** The Raft log and the message log force flushes, so level 0 is no larger with larger memtables. */
     private static final long MAX_FILE_SIZE_BYTES = 24L << 20;
 
@@ -112,7 +117,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private RocksDbStore(Path directory, long memoryBytes, Duration erasurePeriod) throws RocksDBException {
         this.directory = directory;
         storeDirectory = new StoreDirectory(directory);
-        long memtableSizeBytes = Math.min(MAX_MEMTABLE_SIZE_BYTES, memoryBytes / 5);
+        long memtableSizeBytes = Math.min(MAX_MEMTABLE_SIZE_BYTES, memoryBytes * 3 / 10);
         long fileSizeBytes = Math.min(MAX_FILE_SIZE_BYTES, memtableSizeBytes);
         blockCache = new LRUCache(memoryBytes - MEMTABLE_COUNT * memtableSizeBytes, CACHE_SHARD_BITS, false, 0.5);
         options = new Options()

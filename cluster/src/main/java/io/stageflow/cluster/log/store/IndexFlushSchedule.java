@@ -7,7 +7,8 @@ import io.stageflow.cluster.io.KeyValueStore;
  * count: each further one would leave a small file to compact. Owned by the event loop.
  */
 final class IndexFlushSchedule {
-    static final long INTERVAL_BYTES = 512 << 20;
+    /** With messages of up to about 75 KB, the Raft log flushes first. */
+    static final long INTERVAL_BYTES = 1L << 30;
 
     private final KeyValueStore store;
     private long observedFlushCount;
