@@ -23,6 +23,9 @@ final class RoundTimer {
     /** From this many deliveries, their own cost exceeds that of a round several times. */
     private static final int MAX_SKIPPED_DELIVERY_COUNT = 512;
 
+    /** With relays, a round has dozens of requests at each of two hops, and costs twice as much. */
+    private static final int MAX_SKIPPED_RELAYED_DELIVERY_COUNT = 2 * MAX_SKIPPED_DELIVERY_COUNT;
+
     /** A relay's memory for the deliveries of two rounds, with their pushed records, per delivery of the first. */
     private static final int BYTES_PER_SKIPPED_DELIVERY = 16 << 10;
 
@@ -51,9 +54,7 @@ final class RoundTimer {
         this.flush = flush;
         this.flushLate = flushLate;
         this.maxSkippedCount = environment.isEnabled(Mechanism.LONG_ROUNDS)
-                ? Math.min(
-                        MAX_SKIPPED_DELIVERY_COUNT,
-                        MemoryShare.FORWARDED_DELIVERIES.getBytes(environment) / BYTES_PER_SKIPPED_DELIVERY)
+                ? MemoryShare.FORWARDED_DELIVERIES.getBytes(environment) / BYTES_PER_SKIPPED_DELIVERY
                 : 0;
     }
 
@@ -92,6 +93,8 @@ final class RoundTimer {
     /** A cluster with a shorter round has so few requests that they are cheap. */
     private boolean maySkipRound() {
         return waitingCount < maxSkippedCount
+                && waitingCount
+                        < (forwarder.hasRelays() ? MAX_SKIPPED_RELAYED_DELIVERY_COUNT : MAX_SKIPPED_DELIVERY_COUNT)
                 && linger.getMaxDelayNanos() >= ControlSettings.MAX_ROUND.toNanos()
                 && (isSaturated() || forwarder.hasLongRounds());
     }

@@ -52,6 +52,26 @@ class LongRoundTest {
     }
 
     @Test
+    void writersWithRelaysSkipRoundsOfOver512Deliveries() {
+        double nodeCapacity = 1150;
+        LoadFixture fixture = new LoadFixture(
+                RELAYED_NODE_COUNT,
+                false,
+                (environment, _) -> SimulatedProcess.consumeCpu(environment, (long) (1e9 / nodeCapacity)),
+                machine -> {
+                    machine.setSharesCores(true);
+                    machine.setMemoryBudgetBytes(512L << 20);
+                });
+        enableRelays(fixture);
+
+        Measurement measurement = measureLoad(fixture, 1.1 * RELAYED_NODE_COUNT * nodeCapacity);
+
+        assertThat(measurement.goodput() / RELAYED_NODE_COUNT * 0.6).isGreaterThan(512);
+        assertThat(measurement.operationCount()).isLessThan(MEASURED_SECONDS * fixture.map.getPartitionCount());
+        assertThat(measurement.maxDeliveryMillis()).isLessThan(3100);
+    }
+
+    @Test
     void deliversPastAFailedRelayAndLeaderInLongRounds() {
         LoadFixture fixture = createRelayedFixture();
         fixture.runLoad(4 * CAPACITY, 10);
@@ -89,10 +109,14 @@ class LongRoundTest {
                 machine.disableMechanism(Mechanism.ADMISSION_CONTROL);
             }
         });
+        enableRelays(fixture);
+        return fixture;
+    }
+
+    private static void enableRelays(LoadFixture fixture) {
         fixture.cluster
                 .listRunningNodes()
                 .forEach(node -> node.getDeliveryForwarder().setMinRelayNodeCount(1));
-        return fixture;
     }
 
     private static Measurement measureLoad(LoadFixture fixture, double requestRate) {
