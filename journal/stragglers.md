@@ -67,3 +67,7 @@ The compaction alone is worth 6-12% of the count in that phase. It is probably t
 | Neighbours end, and the host's load changes | The CPUs waited for the host for 1% to 24% of their running time | Busy loops in place of finished clusters, but that run had the noisiest host |
 
 A valid run of such small nodes needs a quiet machine of its own and a warm-up of five minutes or more. Judging the phases against a control beside them, instead of two peaks ten minutes apart, would need less. The verdict is unchanged.
+
+## On separate machines
+
+Question, written before the runs. Every run above was invalid because clusters shared a host. With one half-core node per machine and a warm-up of five minutes, are the runs valid, and do `stragglers` on 5 and 16 nodes and `bad-day` on 16 pass?
