@@ -71,3 +71,21 @@ A valid run of such small nodes needs a quiet machine of its own and a warm-up o
 ## On separate machines
 
 Question, written before the runs. Every run above was invalid because clusters shared a host. With one half-core node per machine and a warm-up of five minutes, are the runs valid, and do `stragglers` on 5 and 16 nodes and `bad-day` on 16 pass?
+
+2d5f7d1f with `--node-cores 0.5 --heap-mib 1024 --warm-up 5m`, on two-core AMD EPYC virtual machines. All eight clusters ran at once, and steal was at most 1.4%. Five of the six `stragglers` runs were valid, so the method holds.
+
+| Nodes | Peaks | Slow CPU | Short pauses | Long pause | Verdict |
+|---|---|---|---|---|---|
+| 5: required | | 80% | 78% | 78% | |
+| 5 | 2,463; 2,610 | 82.7% | 85.5% | 87.7% | Passed |
+| 5 | 2,455; 2,412 | 88.3% | 93.3% | 80.9% | Passed |
+| 5 | 2,730; 2,432 | 76% | 74% | 69% | Invalid: the peak fell by 12% |
+| 16: required | | 92.4% | 91.8% | 91.8% | |
+| 16 | 6,775; 7,207 | 96.4% | 97.8% | 93.6% | Passed |
+| 16 | 6,965; 7,171 | **90.2%** | 94.9% | 96.0% | Failed |
+| 16 | 6,855; 7,200 | **86.9%** | **90.5%** | 97.7% | Failed |
+
+A slow CPU thus costs from less than its share to seven points more, and runs differ by ten points. Accepted mail waited at most about 6 s in these phases.
+
+`bad-day` on 16 nodes, with an overload of 5 minutes, **passed in its one valid run**: 833 legitimate messages/s per core, an oldest message of 6.1 s and an IMAP p99 of 360 ms. The other run had 773, 5.4 s and 440 ms, but its peaks differed by 11%.
+The slow nodes left 66% and 75% of their attempts without a reply.

@@ -411,3 +411,10 @@ to stay within its allowance of machine time, so it has no verdict, no charge fo
 
 Goodput now holds, and no mail waits 30 s. Two things still fail. IMAP's p99 is twice its limit, and already at the peak, with a median of 138 ms. And the busiest partition is worse off than among 300, since its members are half as large.
 At half of peak the nodes still use 85% of their CPU, and write to peers 460 times a second. That cost per second, not per message, is what a quarter of a core cannot carry.
+
+## 300 nodes at the end of the round
+
+Questions, written before the runs. The busiest partition's tail has appeared only at this size, and the ratio so far rests on one run per build.
+
+1. Is that tail gone, and what do the smaller savings add?
+2. How much does the ratio to b4d3e84c vary when the builds alternate on the same machines?
