@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * An immutable version of the cluster's placement.
@@ -72,18 +73,10 @@ public record ClusterMap(
         Map<Integer, String> sortedAddresses = new TreeMap<>(removedAddresses);
         sortedAddresses.computeIfAbsent(nodeId, _ -> getNode(nodeId).address());
         sortedNodes.remove(nodeId);
-        return new ClusterMap(
-                epoch,
-                Collections.unmodifiableMap(sortedNodes),
-                copysets,
-                partitionCopysetIds,
-                mapCopysetId,
-                Collections.unmodifiableMap(sortedAddresses),
-                creationId,
-                partitioning,
-                formatVersion,
-                revocations,
-                hasArchive);
+        return createCopy(copy -> {
+            copy.nodes = Collections.unmodifiableMap(sortedNodes);
+            copy.removedAddresses = Collections.unmodifiableMap(sortedAddresses);
+        });
     }
 
     public Set<Integer> removedNodeIds() {
@@ -120,99 +113,37 @@ public record ClusterMap(
     public ClusterMap withNode(NodeInfo node) {
         Map<Integer, NodeInfo> sortedNodes = new TreeMap<>(nodes);
         sortedNodes.put(node.nodeId(), node);
-        return new ClusterMap(
-                epoch,
-                Collections.unmodifiableMap(sortedNodes),
-                copysets,
-                partitionCopysetIds,
-                mapCopysetId,
-                removedAddresses,
-                creationId,
-                partitioning,
-                formatVersion,
-                revocations,
-                hasArchive);
+        return createCopy(copy -> copy.nodes = Collections.unmodifiableMap(sortedNodes));
     }
 
     /** Returns a copy in which {@code copyset} replaces the copyset with its id. */
     public ClusterMap withCopyset(Copyset copyset) {
         List<Copyset> newCopysets = new ArrayList<>(copysets);
         newCopysets.set(copyset.copysetId(), copyset);
-        return new ClusterMap(
-                epoch,
-                nodes,
-                List.copyOf(newCopysets),
-                partitionCopysetIds,
-                mapCopysetId,
-                removedAddresses,
-                creationId,
-                partitioning,
-                formatVersion,
-                revocations,
-                hasArchive);
+        return createCopy(copy -> copy.copysets = List.copyOf(newCopysets));
     }
 
     public ClusterMap withPartitions(
             List<Copyset> newCopysets, List<Integer> newCopysetIds, Collection<Integer> pendingIds) {
-        return new ClusterMap(
-                epoch,
-                nodes,
-                List.copyOf(newCopysets),
-                List.copyOf(newCopysetIds),
-                mapCopysetId,
-                removedAddresses,
-                creationId,
-                new Partitioning(partitioning.rootCount(), newCopysetIds.size(), pendingIds),
-                formatVersion,
-                revocations,
-                hasArchive);
+        return createCopy(copy -> {
+            copy.copysets = List.copyOf(newCopysets);
+            copy.partitionCopysetIds = List.copyOf(newCopysetIds);
+            copy.partitioning = new Partitioning(partitioning.rootCount(), newCopysetIds.size(), pendingIds);
+        });
     }
 
     public ClusterMap withFormatVersion(int version) {
-        return new ClusterMap(
-                epoch,
-                nodes,
-                copysets,
-                partitionCopysetIds,
-                mapCopysetId,
-                removedAddresses,
-                creationId,
-                partitioning,
-                version,
-                revocations,
-                hasArchive);
+        return createCopy(copy -> copy.formatVersion = version);
     }
 
     public ClusterMap withRevocation(int nodeId, Revocation revocation) {
         Map<Integer, Revocation> sortedRevocations = new TreeMap<>(revocations);
         sortedRevocations.putIfAbsent(nodeId, revocation);
-        return new ClusterMap(
-                epoch,
-                nodes,
-                copysets,
-                partitionCopysetIds,
-                mapCopysetId,
-                removedAddresses,
-                creationId,
-                partitioning,
-                formatVersion,
-                Collections.unmodifiableMap(sortedRevocations),
-                hasArchive);
+        return createCopy(copy -> copy.revocations = Collections.unmodifiableMap(sortedRevocations));
     }
 
     public ClusterMap withArchive() {
-        return new ClusterMap(
-                epoch,
-                nodes,
-                copysets,
-                partitionCopysetIds,
-                mapCopysetId,
-                removedAddresses,
-                creationId,
-                partitioning,
-                formatVersion,
-                revocations,
-                /* hasArchive= */ true);
+        return createCopy(copy -> copy.hasArchive = true);
     }
 
     public int getPartitionCount() {
@@ -241,5 +172,34 @@ public record ClusterMap(
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    private ClusterMap createCopy(Consumer<MutableCopy> change) {
+        MutableCopy copy = new MutableCopy();
+        change.accept(copy);
+        return new ClusterMap(
+                epoch,
+                copy.nodes,
+                copy.copysets,
+                copy.partitionCopysetIds,
+                mapCopysetId,
+                copy.removedAddresses,
+                creationId,
+                copy.partitioning,
+                copy.formatVersion,
+                copy.revocations,
+                copy.hasArchive);
+    }
+
+    /** The components that can differ in a copy of this map. */
+    private final class MutableCopy {
+        Map<Integer, NodeInfo> nodes = nodes();
+        List<Copyset> copysets = copysets();
+        List<Integer> partitionCopysetIds = partitionCopysetIds();
+        Map<Integer, String> removedAddresses = removedAddresses();
+        Partitioning partitioning = partitioning();
+        int formatVersion = formatVersion();
+        Map<Integer, Revocation> revocations = revocations();
+        boolean hasArchive = hasArchive();
     }
 }
