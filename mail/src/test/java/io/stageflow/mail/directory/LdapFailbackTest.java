@@ -18,6 +18,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LdapFailbackTest {
@@ -27,51 +29,56 @@ class LdapFailbackTest {
     /** The registry's note, which outlasts a node's restart. */
     private final AtomicReference<ByteString> sharedValue = new AtomicReference<>(ByteString.EMPTY);
 
+    @AutoClose
+    private InMemoryDirectoryServer first;
+
+    @AutoClose
+    private InMemoryDirectoryServer second;
+
+    @AutoClose
+    private LdapServers servers;
+
+    @BeforeEach
+    void startServers() throws LDAPException, IOException {
+        first = startServer();
+        second = startServer();
+        servers = createServers();
+    }
+
     @Test
     void returnsToARebuiltServerOnlyAfterItHasCaughtUp() throws Exception {
         SearchRequest request = new SearchRequest("o=test", SearchScope.SUB, "(objectClass=*)");
         LdapServers.Operation<String> readName =
                 pool -> pool.search(request).getSearchEntries().getFirst().getAttributeValue("cn");
-        try (InMemoryDirectoryServer primary = startServer();
-                InMemoryDirectoryServer replica = startServer();
-                LdapServers servers = new LdapServers(
-                        List.of(
-                                "ldap://127.0.0.1:" + primary.getListenPort(),
-                                "ldap://127.0.0.1:" + replica.getListenPort()),
-                        null,
-                        "o=test",
-                        sharedValue::updateAndGet)) {
-            replica.add("dn: o=test", "objectClass: top", "cn: replica", "contextCSN: 2");
-            assertThat(servers.runOperation(readName)).isEqualTo("replica");
-            primary.add("dn: o=test", "objectClass: top", "cn: primary");
+        try (LdapServers rootServers = new LdapServers(
+                List.of("ldap://127.0.0.1:" + first.getListenPort(), "ldap://127.0.0.1:" + second.getListenPort()),
+                null,
+                "o=test",
+                sharedValue::updateAndGet)) {
+            second.add("dn: o=test", "objectClass: top", "cn: replica", "contextCSN: 2");
+            assertThat(rootServers.runOperation(readName)).isEqualTo("replica");
+            first.add("dn: o=test", "objectClass: top", "cn: primary");
             for (String nextChangeNumber : List.of("1", "2")) {
-                servers.probeServers(request);
-                assertThat(servers.runOperation(readName)).isEqualTo("replica");
-                primary.modify("o=test", new Modification(ModificationType.REPLACE, "contextCSN", nextChangeNumber));
+                rootServers.probeServers(request);
+                assertThat(rootServers.runOperation(readName)).isEqualTo("replica");
+                first.modify("o=test", new Modification(ModificationType.REPLACE, "contextCSN", nextChangeNumber));
             }
-            servers.probeServers(request);
-            assertThat(servers.runOperation(readName)).isEqualTo("primary");
+            rootServers.probeServers(request);
+            assertThat(rootServers.runOperation(readName)).isEqualTo("primary");
         }
     }
 
     @Test
     void usesAFirstServerThatHidesItsChangeNumber() throws Exception {
-        try (InMemoryDirectoryServer first = startServer();
-                InMemoryDirectoryServer second = startServer();
-                LdapServers servers = createServers(first, second)) {
-            first.add("dn: o=test", "objectClass: top", "cn: provider");
-            second.add("dn: o=test", "objectClass: top", "cn: consumer", "contextCSN: 1");
-            assertThat(readServerName(servers)).isEqualTo("provider");
-        }
+        first.add("dn: o=test", "objectClass: top", "cn: provider");
+        second.add("dn: o=test", "objectClass: top", "cn: consumer", "contextCSN: 1");
+        assertThat(readServerName(servers)).isEqualTo("provider");
     }
 
     /** It may be refilling or hide the attribute, which only the operator knows. */
     @Test
     void doubtsANewFirstServerWithoutAChangeNumberUntilItIsAccepted() throws Exception {
-        try (InMemoryDirectoryServer first = startServer();
-                InMemoryDirectoryServer second = startServer();
-                LdapServers servers = createServers(first, second);
-                LdapServers laterProcess = createServers(first, second)) {
+        try (LdapServers laterProcess = createServers()) {
             first.add("dn: o=test", "objectClass: top", "cn: first");
             second.add("dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1");
             assertThat(isCurrent(servers))
@@ -88,110 +95,83 @@ class LdapFailbackTest {
 
     @Test
     void skipsARefillingFirstServerAfterAStart() throws Exception {
-        try (InMemoryDirectoryServer first = startServer();
-                InMemoryDirectoryServer second = startServer();
-                LdapServers servers = createServers(first, second)) {
-            first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 1");
-            second.add("dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1");
-            try (LdapServers earlierProcess = createServers(first, second)) {
-                earlierProcess.probeServers(PROBE);
-            }
-            removeChangeNumber(first);
-            assertThat(readServerName(servers)).as("server after a start").isEqualTo("second");
-            second.shutDown(true);
-            assertThatThrownBy(() -> readServerName(servers)).isInstanceOf(IOException.class);
-            first.modify("o=test", new Modification(ModificationType.REPLACE, "contextCSN", "1"));
-            assertThat(readServerName(servers)).isEqualTo("first");
+        first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 1");
+        second.add("dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1");
+        try (LdapServers earlierProcess = createServers()) {
+            earlierProcess.probeServers(PROBE);
         }
+        removeChangeNumber(first);
+        assertThat(readServerName(servers)).as("server after a start").isEqualTo("second");
+        second.shutDown(true);
+        assertThatThrownBy(() -> readServerName(servers)).isInstanceOf(IOException.class);
+        first.modify("o=test", new Modification(ModificationType.REPLACE, "contextCSN", "1"));
+        assertThat(readServerName(servers)).isEqualTo("first");
     }
 
     @Test
     void skipsAServerThatWasRebuiltBetweenTwoLookups() throws Exception {
-        try (InMemoryDirectoryServer first = startServer();
-                InMemoryDirectoryServer second = startServer();
-                LdapServers servers = createServers(first, second)) {
-            first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 1");
-            second.add("dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1");
-            assertThat(readServerName(servers)).isEqualTo("first");
-            removeChangeNumber(first);
-            assertThat(readServerName(servers)).isEqualTo("second");
-            removeChangeNumber(second);
-            assertThatThrownBy(() -> readServerName(servers))
-                    .as("no server has a contextCSN")
-                    .hasMessageContaining("accept-servers");
-            servers.acceptServers();
-            assertThat(readServerName(servers)).isEqualTo("second");
-        }
+        first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 1");
+        second.add("dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1");
+        assertThat(readServerName(servers)).isEqualTo("first");
+        removeChangeNumber(first);
+        assertThat(readServerName(servers)).isEqualTo("second");
+        removeChangeNumber(second);
+        assertThatThrownBy(() -> readServerName(servers))
+                .as("no server has a contextCSN")
+                .hasMessageContaining("accept-servers");
+        servers.acceptServers();
+        assertThat(readServerName(servers)).isEqualTo("second");
     }
 
     @Test
     void comparesTheChangesOfEachProvider() throws Exception {
-        try (InMemoryDirectoryServer first = startServer();
-                InMemoryDirectoryServer second = startServer();
-                LdapServers servers = createServers(first, second)) {
-            first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 3#0#001#0");
-            second.add(
-                    "dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1#0#001#0", "contextCSN: 2#0#002#0");
-            servers.probeServers(PROBE);
-            assertThat(readServerName(servers))
-                    .as("replication may take one round")
-                    .isEqualTo("first");
+        first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 3#0#001#0");
+        second.add("dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1#0#001#0", "contextCSN: 2#0#002#0");
+        servers.probeServers(PROBE);
+        assertThat(readServerName(servers)).as("replication may take one round").isEqualTo("first");
 
-            servers.probeServers(PROBE);
-            assertThatThrownBy(() -> readServerName(servers)).isInstanceOf(IOException.class);
+        servers.probeServers(PROBE);
+        assertThatThrownBy(() -> readServerName(servers)).isInstanceOf(IOException.class);
 
-            second.modify("o=test", new Modification(ModificationType.REPLACE, "contextCSN", "3#0#001#0", "2#0#002#0"));
-            servers.probeServers(PROBE);
-            assertThat(readServerName(servers)).isEqualTo("second");
-        }
+        second.modify("o=test", new Modification(ModificationType.REPLACE, "contextCSN", "3#0#001#0", "2#0#002#0"));
+        servers.probeServers(PROBE);
+        assertThat(readServerName(servers)).isEqualTo("second");
     }
 
     @Test
     void stillRequiresTheChangesOfAnAcceptedServer() throws Exception {
-        try (InMemoryDirectoryServer first = startServer();
-                InMemoryDirectoryServer second = startServer();
-                LdapServers servers = createServers(first, second)) {
-            first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 3#0#001#0");
-            second.add(
-                    "dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1#0#001#0", "contextCSN: 2#0#002#0");
-            servers.probeServers(PROBE);
-            first.shutDown(true);
-            servers.acceptServers();
-            assertThat(readServerName(servers)).isEqualTo("second");
+        first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 3#0#001#0");
+        second.add("dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1#0#001#0", "contextCSN: 2#0#002#0");
+        servers.probeServers(PROBE);
+        first.shutDown(true);
+        servers.acceptServers();
+        assertThat(readServerName(servers)).isEqualTo("second");
 
-            first.startListening();
-            servers.probeServers(PROBE);
-            assertThat(readServerName(servers)).isEqualTo("second");
-        }
+        first.startListening();
+        servers.probeServers(PROBE);
+        assertThat(readServerName(servers)).isEqualTo("second");
     }
 
     @Test
     void requiresWaivedChangesAgainOnceTheFirstServerHasShownThem() throws Exception {
-        try (InMemoryDirectoryServer first = startServer();
-                InMemoryDirectoryServer second = startServer();
-                LdapServers servers = createServers(first, second)) {
-            first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 2");
-            second.add("dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1");
-            servers.probeServers(PROBE);
-            first.shutDown(true);
-            servers.acceptServers();
-            assertThat(readServerName(servers)).isEqualTo("second");
-            first.startListening();
-            servers.probeServers(PROBE);
-            assertThat(readServerName(servers)).isEqualTo("first");
+        first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 2");
+        second.add("dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1");
+        servers.probeServers(PROBE);
+        first.shutDown(true);
+        servers.acceptServers();
+        assertThat(readServerName(servers)).isEqualTo("second");
+        first.startListening();
+        servers.probeServers(PROBE);
+        assertThat(readServerName(servers)).isEqualTo("first");
 
-            first.shutDown(true);
+        first.shutDown(true);
 
-            assertThatThrownBy(() -> readServerName(servers)).hasMessageContaining("accept-servers");
-        }
+        assertThatThrownBy(() -> readServerName(servers)).hasMessageContaining("accept-servers");
     }
 
     @Test
     void usesNoStalledReplicaAfterTheFirstServerFails() throws Exception {
-        try (InMemoryDirectoryServer first = startServer();
-                InMemoryDirectoryServer second = startServer();
-                LdapServers servers = createServers(first, second);
-                LdapServers laterProcess = createServers(first, second)) {
+        try (LdapServers laterProcess = createServers()) {
             first.add("dn: o=test", "objectClass: top", "cn: first", "contextCSN: 2");
             second.add("dn: o=test", "objectClass: top", "cn: second", "contextCSN: 1");
             servers.probeServers(PROBE);
@@ -209,13 +189,9 @@ class LdapFailbackTest {
 
     @Test
     void usesAServerThatNeverHadAChangeNumberWhileTheOtherIsDown() throws Exception {
-        try (InMemoryDirectoryServer first = startServer();
-                InMemoryDirectoryServer second = startServer();
-                LdapServers servers = createServers(first, second)) {
-            first.add("dn: o=test", "objectClass: top", "cn: first");
-            second.shutDown(true);
-            assertThat(readServerName(servers)).isEqualTo("first");
-        }
+        first.add("dn: o=test", "objectClass: top", "cn: first");
+        second.shutDown(true);
+        assertThat(readServerName(servers)).isEqualTo("first");
     }
 
     private static void removeChangeNumber(InMemoryDirectoryServer server) throws LDAPException {
@@ -232,8 +208,7 @@ class LdapFailbackTest {
                 .isCurrent();
     }
 
-    private LdapServers createServers(InMemoryDirectoryServer first, InMemoryDirectoryServer second)
-            throws LDAPException {
+    private LdapServers createServers() throws LDAPException {
         return new LdapServers(
                 List.of("ldap://127.0.0.1:" + first.getListenPort(), "ldap://127.0.0.1:" + second.getListenPort()),
                 null,
