@@ -78,6 +78,7 @@ record MessageCommands(
             new BulkStore(connection, folder, usesUids, operation.endsWith(".SILENT")).storeFlags(command, uids);
             return "";
         }
+        command.setClaimsRecent(true);
         SequenceSet modifiedNumbers = new SequenceSet();
         for (var batches = FolderUids.splitBatches(uids).iterator(); batches.hasNext(); ) {
             MailboxReply reply = folder.changeFlags(command.clearUids().addAllUids(batches.next()));

@@ -4,6 +4,7 @@ import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.MailboxReply;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,11 @@ final class RecentClaims {
     private final SelectedFolder folder;
     private @Nullable CompletableFuture<Claim> earlyClaim;
 
-    /** What the early claims have won. */
+    /** The unreported UIDs that the session has claimed. */
     private SequenceSet claimedUids = new SequenceSet();
+
+    /** The bound of the last claim since new messages were reported, or 0. */
+    private long lastClaimedUid;
 
     RecentClaims(SelectedFolder folder) {
         this.folder = folder;
@@ -37,12 +41,27 @@ final class RecentClaims {
     /** Claims the messages of {@code state} on another thread, unless {@code state} fails or a claim has started. */
     void startClaim(CompletableFuture<FolderState> state) {
         if (!folder.isReadOnly && earlyClaim == null) {
+            long ownClaimedUid = lastClaimedUid;
             earlyClaim = folder.startRequest(client -> {
                 FolderState knownState = state.exceptionally(_ -> FolderState.getDefaultInstance())
                         .join();
-                return sendClaim(client, knownState.getLastClaimedUid(), knownState.getLastUid());
+                return sendClaim(
+                        client, Math.max(ownClaimedUid, knownState.getLastClaimedUid()), knownState.getLastUid());
             });
         }
+    }
+
+    /** Takes over the UIDs that a command with {@code claims_recent} has claimed. */
+    void recordReply(MailboxReply reply) {
+        if (reply.getFirstClaimedUid() != 0) {
+            recordClaim(
+                    new Claim(reply.getFirstClaimedUid() - 1, reply.getState().getLastUid()));
+        }
+    }
+
+    private void recordClaim(Claim claim) {
+        claimedUids.addAll(claim.getUids());
+        lastClaimedUid = Math.max(lastClaimedUid, claim.lastUid());
     }
 
     /** Called when a command ends. A later command takes over the result of its claim, but not its failure. */
@@ -54,26 +73,23 @@ final class RecentClaims {
 
     /** Claims the remaining messages of {@code state}, and returns the new UIDs that are recent for this session. */
     SequenceSet collectRecentUids(FolderState state) {
-        long lastClaimedUid = state.getLastClaimedUid();
         if (folder.isReadOnly) {
-            return new Claim(lastClaimedUid, state.getLastUid()).getUids();
+            return new Claim(state.getLastClaimedUid(), state.getLastUid()).getUids();
         }
         CompletableFuture<Claim> startedClaim = earlyClaim;
         earlyClaim = null;
         if (startedClaim != null) {
-            Claim claim = folder.finishRequest(startedClaim);
-            claimedUids.addAll(claim.getUids());
-            lastClaimedUid = Math.max(lastClaimedUid, claim.lastUid());
+            recordClaim(folder.finishRequest(startedClaim));
         }
-        SequenceSet recentUids =
-                sendClaim(folder.client, lastClaimedUid, state.getLastUid()).getUids();
-        recentUids.addAll(claimedUids);
+        recordClaim(sendClaim(folder.client, Math.max(lastClaimedUid, state.getLastClaimedUid()), state.getLastUid()));
+        SequenceSet recentUids = claimedUids;
         claimedUids = new SequenceSet();
+        lastClaimedUid = 0;
         return recentUids;
     }
 
-    private Claim sendClaim(MailboxClient client, long lastClaimedUid, long lastUid) {
-        return lastClaimedUid >= lastUid
+    private Claim sendClaim(MailboxClient client, long knownClaimedUid, long lastUid) {
+        return knownClaimedUid >= lastUid
                 ? Claim.NONE
                 : new Claim(
                         client.executeCommand(folder.createCommand(List.of()).setClaimRecentUpToUid(lastUid))

@@ -204,6 +204,7 @@ final class SelectedFolder {
     /** Runs a command that changes flags. The caller reports the result, so {@link #synchronize} will not. */
     MailboxReply changeFlags(MailboxCommand.Builder command) throws IOException {
         MailboxReply reply = client.executeCommand(command);
+        recentClaims.recordReply(reply);
         reply.getMessagesList().stream()
                 .filter(this::hasForeignChange)
                 .forEach(message -> contestedUids.add(message.getUid()));

@@ -53,7 +53,7 @@ class RoundTripCountTest {
     @CsvSource({
         "FETCH 2 BODY.PEEK[], MESSAGES " + CLAIM,
         "FETCH 2 BODY[], MESSAGES ADD_FLAGS " + CLAIM,
-        "STORE 2 +FLAGS (\\Seen), ADD_FLAGS " + CLAIM,
+        "STORE 2 +FLAGS (\\Seen), ADD_FLAGS",
         "UID FETCH 3:* FLAGS, MESSAGES " + CLAIM + " MESSAGES"
     })
     void newMessageNeedsNoQueryForChanges(String command, String expectedRequests) throws IOException {
@@ -76,7 +76,7 @@ class RoundTripCountTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"FETCH 2 BODY.PEEK[]", "STORE 2 +FLAGS (\\Seen)", "NOOP"})
+    @ValueSource(strings = {"FETCH 2 BODY.PEEK[]", "NOOP"})
     void claimOverlapsWithTheReadOfChangedFlags(String command) throws IOException {
         fixture.selectInbox().runCommand("STORE 1 +FLAGS (\\Flagged)");
         fixture.deliverMessage("\nfig");
@@ -91,14 +91,15 @@ class RoundTripCountTest {
                 .contains("* 1 FETCH (UID 1 FLAGS (\\Flagged \\Recent))\n* 4 EXISTS\n* 3 RECENT\n");
     }
 
-    @Test
-    void claimOfAFailedCommandCountsInTheNext() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"CAPABILITY", "STORE 2 +FLAGS.SILENT (\\Seen)"})
+    void claimOfAFailedSynchronizationCountsInTheNext(String command) throws IOException {
         fixture.selectInbox().runCommand("STORE 1 +FLAGS (\\Flagged)");
         fixture.deliverMessage("\nfig");
         fixture.requests.interceptQuery(
                 StateQuery::hasMessages, _ -> CompletableFuture.failedFuture(new UnavailableException("injected")));
 
-        assertThat(client.runCommand("STORE 2 +FLAGS.SILENT (\\Seen)")).isEmpty();
+        assertThat(client.runCommand(command)).doesNotContain("EXISTS");
         fixture.deliverMessage("\nlime");
         assertThat(client.runCommand("NOOP")).endsWith("* 5 EXISTS\n* 4 RECENT\n");
     }
@@ -124,10 +125,13 @@ class RoundTripCountTest {
     @ValueSource(strings = {"FETCH 2 UID", "STORE 2 +FLAGS (\\Seen)"})
     void changeAfterTheReplyIsReportedByTheNextCommand(String command) throws IOException {
         fixture.requests.interceptCommand(
-                request -> request.hasClaimRecentUpToUid(),
-                InterceptingClient.runBefore(() -> fixture.selectInbox().runCommand("MOVE 3 Junk")));
+                request -> request.hasClaimRecentUpToUid() || request.getClaimsRecent(), sendRequest -> {
+                    byte[] reply = sendRequest.get().join();
+                    fixture.selectInbox().runCommand("MOVE 3 Junk");
+                    return CompletableFuture.completedFuture(reply);
+                });
         assertThat(client.runCommand(command)).contains("* 3 EXISTS");
-        assertThat(client.runCommand("NOOP")).isEqualTo("* 3 EXPUNGE\n");
+        assertThat(client.runCommand("NOOP")).isEqualTo("* 3 EXPUNGE\n* 2 RECENT\n");
     }
 
     @Test
@@ -183,6 +187,13 @@ class RoundTripCountTest {
         requestNames.clear();
         assertThat(client.runCommand("SELECT INBOX")).contains("* 14577 EXISTS\n* 1 RECENT\n");
         assertThat(requestNames).containsExactly("OPENING", "SELECTION");
+    }
+
+    @Test
+    void storeClaimsWithASecondRequestBeforeStageVersion4() throws IOException {
+        fixture.runtime.getKeyedClient().setStageVersion(3);
+        assertThat(client.runCommand("STORE 2 +FLAGS (\\Seen)")).endsWith("* 3 EXISTS\n* 3 RECENT\n");
+        assertThat(requestNames).containsExactly("ADD_FLAGS", CLAIM);
     }
 
     @Test

@@ -61,9 +61,8 @@ final class FolderOpener {
         FolderWriter writer =
                 FolderWriter.openFolder(state, folderId, MailboxReply.Status.NO_SUCH_FOLDER, command.getEpochSeconds());
         RecordedTransfers.requireNoTransfer(writer.folder);
-        if (opening.getClaimsRecent() && writer.folder.getLastClaimedUid() < writer.folder.getLastUid()) {
-            reply.setFirstClaimedUid(writer.folder.getLastClaimedUid() + 1);
-            writer.folder.setLastClaimedUid(writer.folder.getLastUid());
+        if (opening.getClaimsRecent()) {
+            writer.claimRecentUids(reply);
         }
         writer.saveFolder();
         writer.describeFolder(reply.setFolderId(folderId));

@@ -304,4 +304,12 @@ final class FolderWriter extends FolderReader {
                 .setSeenCount(folder.getSeenCount() + (SystemFlag.SEEN.isSetOn(message) ? sign : 0))
                 .setSizeBytes(folder.getSizeBytes() + sign * message.getSizeBytes());
     }
+
+    /** Makes all unclaimed UIDs recent for the sender of the command. */
+    void claimRecentUids(MailboxReply.Builder reply) {
+        if (folder.getLastClaimedUid() < folder.getLastUid()) {
+            reply.setFirstClaimedUid(folder.getLastClaimedUid() + 1);
+            folder.setLastClaimedUid(folder.getLastUid());
+        }
+    }
 }

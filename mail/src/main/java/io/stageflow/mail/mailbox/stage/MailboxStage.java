@@ -208,6 +208,9 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                         Math.max(writer.folder.getLastClaimedUid(), command.getClaimRecentUpToUid()));
             default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
         }
+        if (command.getClaimsRecent() && MailboxVersions.hasVersion4(state)) {
+            writer.claimRecentUids(reply);
+        }
         ConditionalAppends.recordPreparation(state, writer.folder, command);
         reply.getStateBuilder()
                 .clearKeywords()
