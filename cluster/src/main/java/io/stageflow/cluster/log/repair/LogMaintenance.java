@@ -371,7 +371,7 @@ public final class LogMaintenance {
         List<CompletableFuture<byte[]>> reads = IntStream.range(0, batch.getRecordSizesCount())
                 .mapToObj(index -> Releases.isDead(batch, index)
                         ? CompletableFuture.completedFuture(NO_BYTES)
-                        : selector.readRecord(first.addToSequence(index), Priority.REPAIR)
+                        : readRepairSource(first.addToSequence(index))
                                 .exceptionallyCompose(failure -> {
                                     Throwable cause = Futures.unwrapFailure(failure);
                                     boolean isDiscarded = cause instanceof RecordArchivedException
@@ -399,6 +399,34 @@ public final class LogMaintenance {
             records.forEach(record -> header.addRecordSizes(record.length));
             return batchWriter.apply(header.build(), records);
         });
+    }
+
+    /**
+     * Reads a record from its pair. One that no checkpoint of its closed stream covers counts as discarded if no node
+     * has an intact copy. It may never have been acknowledged, and no release could reach it, because only its content
+     * names its keys. A key that refers to it still finds it lost.
+     */
+    private CompletableFuture<byte[]> readRepairSource(RecordLocation location) {
+        return selector.readRecord(location, Priority.REPAIR).exceptionallyCompose(failure -> {
+            if (!isCorruptEverywhere(failure) || !isAbandoned(location.messageId()) || context.store().indexGaps.hasGap()) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            return copyFinder
+                    .readAnyCopy(List.of(location), Priority.REPAIR)
+                    .thenApply(CopyFinder.Copy::record)
+                    .exceptionallyCompose(otherFailure -> CompletableFuture.failedFuture(isCorruptEverywhere(otherFailure)
+                            ? new RecordLostException("messageId=" + location.messageId() + " has no intact copy", /* isDiscarded= */ true)
+                            : failure));
+        });
+    }
+
+    private static boolean isCorruptEverywhere(Throwable failure) {
+        return Futures.unwrapFailure(failure) instanceof RecordLostException lost && !lost.isDiscarded;
+    }
+
+    private boolean isAbandoned(MessageId messageId) {
+        StreamTable.KnownStream stream = context.streams().findStream(messageId.streamId());
+        return stream != null && stream.isClosed && !stream.checkpoint.contains(messageId.sequence());
     }
 
     /**

@@ -59,7 +59,7 @@ final class OrphanChunks {
             return CompletableFuture.allOf();
         }
         if (!context.getMap().hasArchive()) {
-            return addRecords(window.records());
+            return addRecords(stream, window.records());
         }
         hasLostPair |= stream.hasLostPair;
         // A store that is down must not stop the rest of the sweep.
@@ -68,7 +68,7 @@ final class OrphanChunks {
                                 context, stream, SequenceSets.createRange(stream.nextSequence, window.endSequence()))
                         // An index from before the next window's listing could lack a record that lists a chunk.
                         .whenComplete((_, _) -> stream.archivedBlock = null)
-                        .thenCompose(archived -> addRecords(mergeRecords(stream, window.records(), archived)))
+                        .thenCompose(archived -> addRecords(stream, mergeRecords(stream, window.records(), archived)))
                         .thenRun(() -> {
                             if (window.hasIndexGap()) {
                                 removeListedChunks(Optional.empty());
@@ -98,11 +98,13 @@ final class OrphanChunks {
         return List.copyOf(records.values());
     }
 
-    private CompletableFuture<Void> addRecords(List<CopyGroup> records) {
+    /** An unfinished record that is discarded everywhere had no intact copy, so nothing can read its chunks. */
+    private CompletableFuture<Void> addRecords(StoredStream stream, List<CopyGroup> records) {
         return Futures.runSequentially(
                 context.environment(),
                 records.stream()
                         .filter(record -> !record.getReleases().getIsReleased())
+                        .filter(record -> record.isLive() || stream.hasLostPair || stream.isFinished(record.messageId.sequence()))
                         .gather(Gatherers.windowFixed(MAX_CONCURRENT_READ_COUNT))
                         .toList(),
                 step -> {
