@@ -16,7 +16,7 @@ record ImportApproval(MailboxClient client, ImportOptions options, ImportRun run
               --unknown-files skip: never adds them, and keeps every message that the source lacks now""";
 
     private static final String MISSING_FOLDER_REMEDY = """
-            The source has deleted, renamed or recreated such a folder, or does not list it. Make it visible there, or pass one of:
+            The source has deleted, renamed or recreated such a folder, or does not list it. Give it the source's new name here, make it visible there, or pass one of:
               --missing-folders keep: keeps its messages here, even if they are imported into another folder too
               --missing-folders expunge: expunges its imported messages here, after the other folders are imported""";
 

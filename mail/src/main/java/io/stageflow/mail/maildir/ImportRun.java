@@ -35,6 +35,8 @@ public final class ImportRun {
     final Map<Folder, Set<Integer>> matchedFolderIds = new HashMap<>();
     /** Those to which {@link ImportOptions#missingFolders} applies, until it has been applied. */
     final List<MissingImport> missingImports = new ArrayList<>();
+    /** Those on which an earlier run has decided. */
+    final List<MissingImport> decidedImports = new ArrayList<>();
 
     @Nullable
     MessageMatcher matcher;

@@ -83,28 +83,20 @@ final class ImportTargets {
     }
 
     /**
-     * Fails if {@code source}, which has no earlier import, may be an imported folder with another name or UIDVALIDITY.
+     * Fails if {@code source}, which has no earlier import, has the GUID of one. Both would share a record of files.
      */
-    void requireNewSource(ImportProgress source) throws IOException {
-        String guid = source.getSourceId();
+    void requireSameUidValidity(ImportProgress source) throws IOException {
         for (Map.Entry<FolderEntry, ImportProgress> entry : progressByFolder.entrySet()) {
             ImportProgress progress = entry.getValue();
-            String name = entry.getKey().getName();
-            if (progress.getLastSourceUid() == 0) {
-                continue;
-            }
-            if (progress.getSourceUidValidity() != source.getSourceUidValidity()) {
-                if (guid.isEmpty()
-                        ? getSourceName(entry).equals(source.getSourceName())
-                        : containsGuid(progress, guid)) {
-                    throw new IOException(
-                            "its UIDVALIDITY has changed from %d to %d since the import into folder=%s, so its UIDs no longer identify those messages. To import it anew, delete that folder here, or for INBOX and Junk the mailbox."
-                                    .formatted(progress.getSourceUidValidity(), source.getSourceUidValidity(), name));
-                }
-            } else if (guid.isEmpty() && !sourcesByName.containsKey(getSourceName(entry))) {
+            if (progress.getLastSourceUid() > 0
+                    && progress.getSourceUidValidity() != source.getSourceUidValidity()
+                    && containsGuid(progress, source.getSourceId())) {
                 throw new IOException(
-                        "it may be the renamed source of folder=%s, which has the same UIDVALIDITY. If so, give that folder the same name here, or pass --missing-folders."
-                                .formatted(name));
+                        "its UIDVALIDITY has changed from %d to %d since the import into folder=%s, so its UIDs no longer identify those messages. To import it anew, delete that folder here, or for INBOX and Junk the mailbox."
+                                .formatted(
+                                        progress.getSourceUidValidity(),
+                                        source.getSourceUidValidity(),
+                                        entry.getKey().getName()));
             }
         }
     }

@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One call of an import. */
@@ -102,6 +103,7 @@ public final class MailboxImporter {
         List<Folder> folders = source.listFolders(warnings::add, run.errors::add);
         exportedMailbox = source.readExportedMailbox();
         ImportTargets targets = new ImportTargets(client, folders, folder -> readGuid(source, folder));
+        MissingImports missingImports = new MissingImports(client);
         if (!run.isApproved) {
             for (Folder folder : folders) {
                 if (!run.comparedFolders.contains(folder)
@@ -113,7 +115,7 @@ public final class MailboxImporter {
             if (!Set.copyOf(folders).containsAll(source.listFolders(_ -> {}, run.errors::add))) {
                 return createProgress(/* isComplete= */ false);
             }
-            findMissingImports(source, targets, folders);
+            findMissingImports(source, targets, missingImports, folders);
             run.matcher = null;
             new ImportApproval(client, options, run).approveRun(warnings::add);
             run.approvedFolders = folders;
@@ -152,7 +154,7 @@ public final class MailboxImporter {
             }
         }
         source.getSpecialUses().forEach(this::assignSpecialUse);
-        applyMissingFolderDecision();
+        applyMissingFolderDecision(missingImports);
         source.importScripts(new FilterClient(client), canSend, warnings::add, run.errors::add);
         TransferProgress progress = createProgress(/* isComplete= */ true);
         if (!run.errors.isEmpty()) {
@@ -176,18 +178,20 @@ public final class MailboxImporter {
     }
 
     /** Sets {@link ImportRun#missingImports} to those that could make this run omit, duplicate or expunge mail. */
-    private void findMissingImports(ImportSource source, ImportTargets targets, List<Folder> folders)
+    private void findMissingImports(
+            ImportSource source, ImportTargets targets, MissingImports missingImports, List<Folder> folders)
             throws IOException, InterruptedException {
-        var missingImports = new MissingImports(
-                client,
-                targets.listMissingImports(folders.stream()
-                        .flatMap(folder -> run.matchedFolderIds.getOrDefault(folder, Set.of()).stream())
-                        .collect(Collectors.toSet())));
-        missingImports.deleteObsoleteDecisions();
+        List<MissingImport> imports = targets.listMissingImports(folders.stream()
+                .flatMap(folder -> run.matchedFolderIds.getOrDefault(folder, Set.of()).stream())
+                .collect(Collectors.toSet()));
+        missingImports.deleteObsoleteDecisions(imports);
         boolean hasNewFolder = !run.comparisons.keySet().containsAll(folders);
         run.missingImports.clear();
-        for (MissingImport missing : missingImports.listUndecided()) {
-            if (source.permitsAmbiguousFolders()) {
+        run.decidedImports.clear();
+        for (MissingImport missing : imports) {
+            if (missingImports.isDecided(missing)) {
+                run.decidedImports.add(missing);
+            } else if (source.permitsAmbiguousFolders()) {
                 if (!missing.isDeleted() && hasMovedMessage(source, folders, missing)) {
                     run.missingImports.add(missing);
                 } else if (!missing.isDeleted()) {
@@ -197,7 +201,7 @@ public final class MailboxImporter {
                 run.missingImports.add(missing);
             } else {
                 // Both sides have deleted the folder.
-                MissingImports.recordDecisions(client, List.of(missing));
+                missingImports.recordDecision(missing);
             }
         }
     }
@@ -223,7 +227,7 @@ public final class MailboxImporter {
         return false;
     }
 
-    private void applyMissingFolderDecision() {
+    private void applyMissingFolderDecision(MissingImports missingImports) {
         for (MissingImport missing : run.missingImports) {
             if (!missing.isDeleted() && options.missingFolders() == ImportOptions.MissingFolders.KEEP) {
                 reportKeptFolder(missing);
@@ -234,7 +238,7 @@ public final class MailboxImporter {
                             missing.progress())) {
                 continue;
             }
-            MissingImports.recordDecisions(client, List.of(missing));
+            missingImports.recordDecision(missing);
         }
         run.missingImports.clear();
     }
@@ -260,17 +264,14 @@ public final class MailboxImporter {
                 }
                 run.comparisons.put(folder, comparison);
             } else {
+                if (!source.permitsAmbiguousFolders()) {
+                    targets.requireSameUidValidity(origin);
+                }
                 run.matchedFolderIds.put(
                         folder,
                         targets.listFolderIds(folder.name(), progress -> !targets.hasOtherSource(progress, origin)));
                 if (source.isVirtual(folder)) {
                     run.virtualNames.add(folder.name());
-                }
-                // Two imports of a folder with a GUID would share their record of files, so no decision permits that.
-                if (!source.permitsAmbiguousFolders()
-                        && (options.missingFolders() == ImportOptions.MissingFolders.REFUSE
-                                || !identity.guid().isEmpty())) {
-                    targets.requireNewSource(origin);
                 }
                 if (options.uidValidity() == ImportOptions.UidValidity.AUTO && keepsUidValidity(identity)) {
                     run.undecidedNames.add(folder.name());
@@ -501,7 +502,7 @@ public final class MailboxImporter {
             earlierTarget = targets.followSourceRename(origin, guid, warnings::add);
         }
         if (earlierTarget.isEmpty()
-                && run.missingImports.stream()
+                && Stream.concat(run.missingImports.stream(), run.decidedImports.stream())
                         .anyMatch(missing ->
                                 !missing.isDeleted() && missing.name().equals(name))) {
             targets.resolveNameConflict(origin, warnings::add);

@@ -5,7 +5,6 @@ import io.stageflow.mail.mailbox.client.ImportedFileClient;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.ImportProgress;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -37,23 +36,19 @@ final class MissingImports {
     private static final long ORIGIN_ID = MessageFiles.hashText("missing folders");
 
     private final ImportedFileClient records;
-    private final List<MissingImport> imports;
     private final Long2LongMap decidedKeys;
 
-    MissingImports(MailboxClient client, List<MissingImport> imports) {
+    MissingImports(MailboxClient client) {
         this.records = new ImportedFileClient(client, ORIGIN_ID);
-        this.imports = imports;
         this.decidedKeys = records.readFileIds();
     }
 
-    List<MissingImport> listUndecided() {
-        return imports.stream()
-                .filter(missing -> !decidedKeys.containsKey(missing.computeKey()))
-                .toList();
+    boolean isDecided(MissingImport missing) {
+        return decidedKeys.containsKey(missing.computeKey());
     }
 
-    /** Deletes the decisions about the folders that have returned. */
-    void deleteObsoleteDecisions() {
+    /** Deletes the decisions about the folders that have returned, and so are not among {@code imports}. */
+    void deleteObsoleteDecisions(List<MissingImport> imports) {
         Set<Long> missingKeys = imports.stream().map(MissingImport::computeKey).collect(Collectors.toSet());
         SequenceSet keys = new SequenceSet();
         decidedKeys
@@ -65,11 +60,10 @@ final class MissingImports {
     }
 
     /** Records nothing before stage version 4, so that each run needs the decision until then. */
-    static void recordDecisions(MailboxClient client, Collection<MissingImport> decidedImports) {
-        var records = new ImportedFileClient(client, ORIGIN_ID);
-        if (!decidedImports.isEmpty() && records.isSupported()) {
+    void recordDecision(MissingImport missing) {
+        if (records.isSupported()) {
             SequenceSet keys = new SequenceSet();
-            decidedImports.forEach(missing -> keys.add(missing.computeKey()));
+            keys.add(missing.computeKey());
             records.setFileIds(keys, _ -> 1);
         }
     }

@@ -161,7 +161,7 @@ class ImapSourceTest {
         importMailbox();
         sourceClient.runCommand("RENAME Work Old");
         assertThatThrownBy(this::importMailbox)
-                .hasMessageContaining("folder=Old: it may be the renamed source of folder=Work");
+                .hasMessageContainingAll("folder=Work is from an earlier import", "Give it the source's new name here");
         targetClient.runCommand("RENAME Work Old");
         assertThat(importMailbox().messageCount()).isZero();
         assertThat(readFolder(targetClient, "Old")).isEqualTo(readFolder(sourceClient, "Old"));
@@ -174,7 +174,8 @@ class ImapSourceTest {
         sourceClient.runCommand("DELETE Work");
         sourceClient.runCommand("CREATE Work");
         appendMessage("Work");
-        assertThatThrownBy(this::importMailbox).hasMessageContainingAll("UIDVALIDITY has changed", "into folder=Mine");
+        assertThatThrownBy(this::importMailbox)
+                .hasMessageContainingAll("has changed no message", "folder=Mine is from an earlier import");
         targetClient.runCommand("DELETE Mine");
         assertThat(importMailbox().messageCount()).isOne();
     }
@@ -212,6 +213,22 @@ class ImapSourceTest {
         String formerFolder = listTargetFolders().replaceFirst("(?s).*(Work-\\d+).*", "$1");
         assertThat(targetClient.runCommand("STATUS " + formerFolder + " (MESSAGES)"))
                 .contains("MESSAGES 0");
+    }
+
+    @Test
+    void importsANewFolderUnderTheNameOfAKeptOne() throws Exception {
+        importMailbox();
+        sourceClient.runCommand("DELETE Work");
+        importMailbox(TestImportOptions.createOptions(MissingFolders.KEEP));
+        sourceClient.runCommand("CREATE Work");
+        appendMessage("Work");
+
+        assertThat(importMailbox().messageCount()).isOne();
+
+        assertThat(importMailbox().messageCount()).isZero();
+        assertSameFolders();
+        assertThat(readFolder(targetClient, listTargetFolders().replaceFirst("(?s).*(Work-\\d+).*", "$1")))
+                .contains("Subject: s4");
     }
 
     @Test

@@ -40,7 +40,8 @@ class CorruptSingleCopyTest {
     }
 
     private void storeCorruptRecord(int sizeBytes) {
-        Upload<Integer> upload = cluster.uploadBody(0, writer.getNode().getSource().openSession(), sizeBytes);
+        Upload<Integer> upload =
+                cluster.uploadBody(0, writer.getNode().getSource().openSession(), sizeBytes);
         cluster.simulation.advanceTime(Duration.ofSeconds(1));
         long startOffset = cluster.getLogSizeBytes(0);
         cluster.machines.getNetwork().setNodeIsolated(0, true);

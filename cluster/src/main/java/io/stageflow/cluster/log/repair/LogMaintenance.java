@@ -371,29 +371,27 @@ public final class LogMaintenance {
         List<CompletableFuture<byte[]>> reads = IntStream.range(0, batch.getRecordSizesCount())
                 .mapToObj(index -> Releases.isDead(batch, index)
                         ? CompletableFuture.completedFuture(NO_BYTES)
-                        : readRepairSource(first.addToSequence(index))
-                                .exceptionallyCompose(failure -> {
-                                    Throwable cause = Futures.unwrapFailure(failure);
-                                    boolean isDiscarded = cause instanceof RecordArchivedException
-                                            || (cause instanceof RecordLostException lost && lost.isDiscarded);
-                                    if (!isDiscarded && !(cause instanceof BodyReclaimedException)) {
-                                        int sizeBytes = batch.getRecordSizes(index);
-                                        return lacksReadableCopy(cause)
-                                                ? substitute
-                                                        .apply(first.addToSequence(index), sizeBytes)
-                                                        .thenApply(record -> requireSize(record, sizeBytes, cause))
-                                                : CompletableFuture.failedFuture(failure);
-                                    }
-                                    CompletableFuture<RecordReleases> releases = isDiscarded
-                                            ? CompletableFuture.completedFuture(Releases.DISCARDED)
-                                            : fetchReleases(batch, index);
-                                    return releases.thenApply(found -> {
-                                        header.putReleases(
-                                                index,
-                                                Releases.mergeReleases(Releases.getReleases(batch, index), found));
-                                        return NO_BYTES;
-                                    });
-                                }))
+                        : readRepairSource(first.addToSequence(index)).exceptionallyCompose(failure -> {
+                            Throwable cause = Futures.unwrapFailure(failure);
+                            boolean isDiscarded = cause instanceof RecordArchivedException
+                                    || (cause instanceof RecordLostException lost && lost.isDiscarded);
+                            if (!isDiscarded && !(cause instanceof BodyReclaimedException)) {
+                                int sizeBytes = batch.getRecordSizes(index);
+                                return lacksReadableCopy(cause)
+                                        ? substitute
+                                                .apply(first.addToSequence(index), sizeBytes)
+                                                .thenApply(record -> requireSize(record, sizeBytes, cause))
+                                        : CompletableFuture.failedFuture(failure);
+                            }
+                            CompletableFuture<RecordReleases> releases = isDiscarded
+                                    ? CompletableFuture.completedFuture(Releases.DISCARDED)
+                                    : fetchReleases(batch, index);
+                            return releases.thenApply(found -> {
+                                header.putReleases(
+                                        index, Releases.mergeReleases(Releases.getReleases(batch, index), found));
+                                return NO_BYTES;
+                            });
+                        }))
                 .toList();
         return Futures.collectResults(reads).thenCompose(records -> {
             records.forEach(record -> header.addRecordSizes(record.length));
@@ -408,15 +406,20 @@ public final class LogMaintenance {
      */
     private CompletableFuture<byte[]> readRepairSource(RecordLocation location) {
         return selector.readRecord(location, Priority.REPAIR).exceptionallyCompose(failure -> {
-            if (!isCorruptEverywhere(failure) || !isAbandoned(location.messageId()) || context.store().indexGaps.hasGap()) {
+            if (!isCorruptEverywhere(failure)
+                    || !isAbandoned(location.messageId())
+                    || context.store().indexGaps.hasGap()) {
                 return CompletableFuture.failedFuture(failure);
             }
             return copyFinder
                     .readAnyCopy(List.of(location), Priority.REPAIR)
                     .thenApply(CopyFinder.Copy::record)
-                    .exceptionallyCompose(otherFailure -> CompletableFuture.failedFuture(isCorruptEverywhere(otherFailure)
-                            ? new RecordLostException("messageId=" + location.messageId() + " has no intact copy", /* isDiscarded= */ true)
-                            : failure));
+                    .exceptionallyCompose(otherFailure -> CompletableFuture.failedFuture(
+                            isCorruptEverywhere(otherFailure)
+                                    ? new RecordLostException(
+                                            "messageId=" + location.messageId() + " has no intact copy",
+                                            /* isDiscarded= */ true)
+                                    : failure));
         });
     }
 

@@ -104,7 +104,8 @@ final class OrphanChunks {
                 context.environment(),
                 records.stream()
                         .filter(record -> !record.getReleases().getIsReleased())
-                        .filter(record -> record.isLive() || stream.hasLostPair || stream.isFinished(record.messageId.sequence()))
+                        .filter(record ->
+                                record.isLive() || stream.hasLostPair || stream.isFinished(record.messageId.sequence()))
                         .gather(Gatherers.windowFixed(MAX_CONCURRENT_READ_COUNT))
                         .toList(),
                 step -> {
