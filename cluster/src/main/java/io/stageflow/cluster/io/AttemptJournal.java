@@ -31,6 +31,7 @@ public final class AttemptJournal {
     private static final Logger LOGGER = LoggerFactory.getLogger(AttemptJournal.class);
     private static final String DIRECTORY = "attempts";
     private static final String RUNNING_FILE_NAME = "running-v1";
+    private static final String INTERRUPTED_FILE_NAME = "interrupted-v1";
     private static final int SUSPECT_ATTEMPT_COUNT = 2;
     private static final int MAX_INTERRUPTED_COUNT = 4096;
 
@@ -158,15 +159,17 @@ public final class AttemptJournal {
         return Futures.recoverFromOperatingError(CompletableFuture.allOf(written), () -> {});
     }
 
+    /** Returns the attempts during which earlier processes have ended, as the last start has recorded them. */
+    public static List<StageAttempt> readInterruptedAttempts(Disk disk) throws IOException {
+        ByteBuffer payload = new ChecksummedFile(disk, DIRECTORY, INTERRUPTED_FILE_NAME).readPayload();
+        return payload == null ? List.of() : StageAttempts.parseFrom(payload).getAttemptsList();
+    }
+
     /** A damaged file only allows further attempts. */
     private static List<StageAttempt> loadInterruptedAttempts(Disk disk) {
         List<StageAttempt> attempts = new ArrayList<>();
-        ChecksummedFile interruptedFile = new ChecksummedFile(disk, DIRECTORY, "interrupted-v1");
         try {
-            ByteBuffer payload = interruptedFile.readPayload();
-            if (payload != null) {
-                attempts.addAll(StageAttempts.parseFrom(payload).getAttemptsList());
-            }
+            attempts.addAll(readInterruptedAttempts(disk));
             StageAttempts running = StageAttempts.parseDelimitedFrom(
                     new ByteArrayInputStream(new ChecksummedFile(disk, DIRECTORY, RUNNING_FILE_NAME)
                             .readRawBytes()
@@ -179,7 +182,7 @@ public final class AttemptJournal {
                 attempts.subList(0, Math.max(0, attempts.size() - MAX_INTERRUPTED_COUNT))
                         .clear();
                 disk.deleteFile(DIRECTORY + "/" + RUNNING_FILE_NAME);
-                interruptedFile.writePayload(StageAttempts.newBuilder()
+                new ChecksummedFile(disk, DIRECTORY, INTERRUPTED_FILE_NAME).writePayload(StageAttempts.newBuilder()
                         .addAllAttempts(attempts)
                         .build()
                         .toByteArray());

@@ -6,6 +6,7 @@ import io.stageflow.simulation.Simulation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,6 +25,7 @@ final class History {
     private final Map<String, List<Operation>> appliedOperationsByKey = new TreeMap<>();
     private final Map<String, NavigableMap<Long, Operation>> outputsByKey = new TreeMap<>();
     private final Map<String, Integer> versionsByElement = new TreeMap<>();
+    private final List<Integer> processNodeIds = new ArrayList<>();
 
     History(Simulation simulation) {
         this.simulation = simulation;
@@ -53,6 +55,15 @@ final class History {
     /** Returns the operations of {@code key} by output sequence. */
     NavigableMap<Long, Operation> getOutputs(String key) {
         return outputsByKey.computeIfAbsent(key, _ -> new TreeMap<>());
+    }
+
+    void onProcessStart(int nodeId) {
+        processNodeIds.add(nodeId);
+    }
+
+    /** Returns how often {@code nodeId} has started since a key first applied {@code operation}. */
+    int countLaterStarts(int nodeId, Operation operation) {
+        return Collections.frequency(processNodeIds.subList(operation.earlierProcessCount, processNodeIds.size()), nodeId);
     }
 
     void onSync(int nodeId, byte[] sectors) {
@@ -105,6 +116,9 @@ final class History {
                 simulation,
                 operation.kind == Operation.Kind.RELEASE || operation.durableNodeIds.cardinality() >= 2,
                 operation::toString);
+        if (operation.referencesByKey.isEmpty()) {
+            operation.earlierProcessCount = processNodeIds.size();
+        }
         Invariant.I6_APPLIED_AT_MOST_ONCE.check(
                 simulation, operation.referencesByKey.put(key, reference) == null, () -> operation + " key=" + key);
         checkPredecessors(key, operation);
@@ -136,7 +150,8 @@ final class History {
                         simulation,
                         !coverage.contains(sequence)
                                 || operation.releasingKeys.contains(key)
-                                || Objects.equals(checksums.get(sequence), Arrays.hashCode(operation.body)),
+                                || Objects.equals(checksums.get(sequence), Arrays.hashCode(operation.body))
+ || (operation.interruptedKeys.contains(key) && Objects.equals(checksums.get(sequence), ListGraph.FALLBACK_CHECKSUM)),
                         () -> "%s key=%s sequence=%d checksum=%s"
                                 .formatted(operation, key, sequence, checksums.get(sequence))));
     }

@@ -1,5 +1,7 @@
 package io.stageflow.simulation.scenario;
 
+import io.stageflow.cluster.graph.proto.StageAttempt;
+import io.stageflow.cluster.io.AttemptJournal;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
@@ -14,6 +16,8 @@ import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.simulation.ProcessTerminatedError;
 import io.stageflow.simulation.SimulatedProcess;
+import java.io.IOException;
+import java.util.stream.Collectors;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -27,8 +31,9 @@ import java.util.Objects;
  */
 final class ListGraph implements StatelessStage<Integer, ListGraph.Item>, KeyedStage<ListGraph.Item>, DeferredStage {
     static final String DEFERRED_STAGE_NAME = "verify";
+    static final int FALLBACK_CHECKSUM = 0;
 
-    private static final int FALLBACK_CHECKSUM = 0;
+    private static final int FATAL_ATTEMPT_COUNT = 3;
     private static final long STAGE_CPU_NANOS = 200_000;
     private static final byte[] LENGTH_KEY = {0};
 
@@ -59,6 +64,7 @@ final class ListGraph implements StatelessStage<Integer, ListGraph.Item>, KeyedS
     }
 
     static Graph<Integer> createGraph(NodeEnvironment environment, History history, ChecksumStore store) {
+        history.onProcessStart(environment.getNodeId());
         ListGraph stages = new ListGraph(environment, history, store);
         return Graph.fromSource("submit", Codec.of(ListGraph::encodeInteger, ListGraph::decodeInteger))
                 .addStatelessStage("checksum", stages, Codec.of(Item::encode, Item::decode))
@@ -155,11 +161,35 @@ final class ListGraph implements StatelessStage<Integer, ListGraph.Item>, KeyedS
     @Override
     public byte[] createFallback(KeyedOutput output) {
         Operation operation = history.getOperation(decodeInteger(output.value()));
+        boolean needsResult = !operation.releasingKeys.contains(output.key())
+                || (needsReleasedBodies() && !operation.processedKeys.contains(output.key()));
+        if (needsResult && hasDiedInThreeAttempts(operation, output.sequence())) {
+            operation.interruptedKeys.add(output.key());
+            return encodeInteger(FALLBACK_CHECKSUM);
+        }
         Invariant.I5_BODY_STAYS_UNTIL_PROCESSED.check(
                 history.getSimulation(),
                 !needsReleasedBodies() || operation.processedKeys.contains(output.key()),
                 operation::toString);
         return new byte[0];
+    }
+
+    /** The only cause for which an output with a body may take the fallback. One attempt must have run alone. */
+    private boolean hasDiedInThreeAttempts(Operation operation, long sequence) {
+        if (history.countLaterStarts(environment.getNodeId(), operation) < FATAL_ATTEMPT_COUNT) {
+            return false;
+        }
+        try {
+            return AttemptJournal.readInterruptedAttempts(environment.getDisk()).stream()
+                    .filter(attempt -> attempt.getStartSequence() <= sequence && sequence < attempt.getEndSequence())
+                    .filter(attempt -> attempt.getScope().startsWith("deferred " + DEFERRED_STAGE_NAME + " "))
+                    .collect(Collectors.groupingBy(StageAttempt::getScope))
+                    .values()
+                    .stream()
+                    .anyMatch(attempts -> attempts.size() >= FATAL_ATTEMPT_COUNT && attempts.stream().anyMatch(StageAttempt::getIsIsolated));
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     @Override

@@ -52,6 +52,12 @@ final class Operation {
     /** The keys whose output the deferred stage has processed with the body. */
     final Set<String> processedKeys = new TreeSet<>();
 
+    /** The keys whose output took the fallback because one node had died in three attempts at it (TG6). */
+    final Set<String> interruptedKeys = new TreeSet<>();
+
+    /** The number of processes that had started when a key first applied the operation. */
+    int earlierProcessCount;
+
     final Set<String> releasingKeys = new TreeSet<>();
     State state = State.CREATED;
     int nodeId;
