@@ -58,7 +58,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Some bodies have had one copy for an hour."}
       - alert: StageflowIndexBehind
-        expr: stageflow_deferred_backlog_age_seconds > 600
+        # The backlog moves with its partition's leader, which reports 0 for its first 2 s.
+        expr: max by (stage) (max_over_time(stageflow_deferred_backlog_age_seconds[1m])) > 600
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Mail has been unindexed for more than 10 minutes."}
