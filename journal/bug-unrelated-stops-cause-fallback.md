@@ -31,3 +31,12 @@ The two expected failures of `ProcessDeathTest` run the same faults and demand o
 A record that waited for an unavailable service stayed registered for the whole outage, so two kills of a holder gave it the fallback. The takeover now withdraws
 that registration while `OutageDetector` reports the wait, as outboxes already did. `TakeoverAttemptTest.killsOfAHolderDuringAKnownOutageDoNotCount` failed first.
 The cost is two exchanges per outage, and one uncounted exit if the record kills the process within 250 ms after it.
+
+## The simulation's checker
+
+Seed 401,524 killed one node in three attempts at an output, and I12 failed: the scenario stored nothing for a fallback, and demanded the body's checksum. No system that bounds the deaths from a fatal item can meet that demand, as shown above.
+The mail index stores a document for a fallback, which each search scans.
+
+The scenario now stores a value for this fallback, and accepts it in an answer only if two independent records agree. The simulation has seen that node start three times since the output was applied,
+and the node's journal has three interrupted attempts at the sequence, one of them isolated. A missing result, and a fallback for any other cause, still fail. Seeds without such a fallback keep their traces.
+The seed failed on its build, and passed with only the checker replaced.

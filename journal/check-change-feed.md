@@ -31,7 +31,24 @@ reached format 18 and passed it with 14,872 accepted transactions.
 
 ## Left open
 
-- After the double loss, two acknowledged deliveries never reached the following consumers. They had got 410, so the gap was not silent.
-  The run did not check whether those messages had lost both copies, or were in a mailbox without a change.
 - An `id` contains the partition's output generation. After `invalidated`, a change that is read again therefore has a new id.
 - Not tested: the Rspamd learner, start and stop during a split, a replay during a split, the limit of a million changes, and the cost at peak load or with 1,200 partitions.
+
+## The double loss again
+
+In the first run, acknowledged deliveries never reached the consumers, and the recorder did not end. The recorder lacked `--skip-unreadable`, so it repeated each read of a lost body until its timeout.
+
+Later runs compared each missing delivery with `cluster list-lost`, with the mailbox, and with the messages that clients had tried to expunge. The late consumer reads only what the replay has left.
+
+| Run | Acknowledged | Missing for the following consumers | Missing for the late consumer |
+|---|---|---|---|
+| 1 | 2,762 | 0 | 1 in a listed range |
+| 2 | 2,478 | 0 | 6 in a listed range, 12 expunged |
+| 3 | 2,570 | 8 in a listed range | 12 in a listed range |
+
+None of them was in its mailbox, and every consumer had got 410. A replay does not deliver a message again to a mailbox that has released it, so the feed has neither that delivery nor its expunge.
+The feed itself omitted nothing. Three earlier runs lacked the record of expunges; all their deliveries outside the ranges were to the mailboxes with expunging clients.
+
+The history check of run 1 found another omission. Two messages whose expunge was lost had reappeared without a body, and `list-lost` did not name them. It took every reclaimed body for an expunge, which was also the cause of AR3.
+A partition cannot tell the two apart, because a stage need not delete its outputs. After a replay, or with an archive, it therefore reports the outputs with reclaimed bodies separately, and the application says which of them it still refers to.
+The mail service reads that mailbox's records, which also excludes an expunge during the command. The random reads behind `StageflowDataLost` still ignore such bodies.

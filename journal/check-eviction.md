@@ -62,7 +62,7 @@ its row's generation. The others are in the row or on the nodes, unless they wer
 ## Still open
 
 - AR2: mail whose delivery a restore undid stays in the store.
-- AR3: after a restore, `list-lost` omits mail that was erased since the snapshot. It cannot tell that from an expunge, because outputs outlast their messages. `backup` named both mailboxes' entries.
+- AR3: after a restore, `list-lost` omitted mail that was erased since the snapshot. [Fixed later](check-change-feed.md#the-double-loss-again).
 - Not run: a clone beside a running original on processes, a slow store as opposed to a paused one, HTTPS, Amazon, NFS, the alert rules, and a double loss that includes the marker's row.
 
 ## The changed tests

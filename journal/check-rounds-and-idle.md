@@ -8,10 +8,10 @@ All clusters ran on one machine, with `tools/history-check`. **No history lost, 
 | Finding | Outcome |
 |---|---|
 | A session in `IDLE` kept two nodes active: the renewal of its watch, every 15 s, counted as activity for 10 s | Fixed; `KeyWatchTest`. With 8 or 16 such sessions, all nodes were idle after 17 of 29 pauses of the load before, and after 12 of 12 since on unshared CPUs |
-| **Seed 401,524: a deferred stage's answer claimed to cover an output, and lacked its result (I12).** Seven nodes had bit flips, rollbacks, replaced disks and lost state stores | The known issue TG6, and not the copying of results, which was the first guess. One node was killed three times during attempts at that output, so it took the fallback, for which the scenario stores no checksum. The mail index stores a document that each search scans. The seed still fails |
+| **Seed 401,524: a deferred stage's answer claimed to cover an output, and lacked its result (I12).** Seven nodes had bit flips, rollbacks, replaced disks and lost state stores | The known issue TG6, and not the copying of results, which was the first guess. One node was killed three times during attempts at that output, so it took the fallback, for which the scenario stores no checksum. The mail index stores a document that each search scans. [The checker was wrong](bug-unrelated-stops-cause-fallback.md#the-simulations-checker) |
 | No metric showed idleness or long rounds. Nine nodes in three rows turned out to have rounds of 400 ms, and so no long ones | `membership_node_idle` and `delivery_long_rounds` |
 | Earlier one-way cuts dropped only the connections that the sender had opened. Nodes share one connection, so some cuts did nothing | The cuts below drop by direction, except on nine nodes |
-| In one simulated run, the only copy of a request that was never acknowledged outlasted the erasure period | Its disk had bit flips, and both members kept reporting a corrupt batch. That is the signature of ZR1, whose entry now names this effect. The link is inferred from logs, and the effect has no test |
+| In one simulated run, the only copy of a request that was never acknowledged outlasted the erasure period | Its disk had bit flips, and both members kept reporting a corrupt batch. That is the signature of ZR1, which [has since been fixed](bug-corrupt-single-copy.md) |
 
 ## Faults on idle nodes
 

@@ -64,6 +64,9 @@ in the table of imported files, which needed no new operation. A backup lacks th
 A Maildir is refused only if a message to be added has the content of one in the missing folder. Refusing always would stop commands that release 0.1.0 documents, such as the import of a second Maildir.
 The first version compared file ids, but those of an export are equal for two messages with the same UID, size and second.
 
+Random appends, moves, renames and deletions on a real Dovecot, half of them with its GUIDs hidden by a proxy, found a mistake in the first version: a folder on which the operator had decided still held its name,
+so no option let a later folder of that name in. It now gets a suffix too.
+
 Still undetectable: a folder that no listing has ever shown, and a virtual folder without one of the three attributes.
 
 ## Time

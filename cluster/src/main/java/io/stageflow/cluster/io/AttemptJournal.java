@@ -182,10 +182,11 @@ public final class AttemptJournal {
                 attempts.subList(0, Math.max(0, attempts.size() - MAX_INTERRUPTED_COUNT))
                         .clear();
                 disk.deleteFile(DIRECTORY + "/" + RUNNING_FILE_NAME);
-                new ChecksummedFile(disk, DIRECTORY, INTERRUPTED_FILE_NAME).writePayload(StageAttempts.newBuilder()
-                        .addAllAttempts(attempts)
-                        .build()
-                        .toByteArray());
+                new ChecksummedFile(disk, DIRECTORY, INTERRUPTED_FILE_NAME)
+                        .writePayload(StageAttempts.newBuilder()
+                                .addAllAttempts(attempts)
+                                .build()
+                                .toByteArray());
             }
         } catch (IOException failure) {
             LOGGER.warn("Cannot update directory={}: {}", DIRECTORY, failure.toString());

@@ -9,6 +9,7 @@ import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamGaps;
 import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.log.replicated.BodyStatus;
 import io.stageflow.cluster.log.replicated.ReplicatedLog;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.raft.ReplicaStatus;
@@ -185,20 +186,28 @@ public final class LostItemFinder {
         } else {
             response.setNextSequence(endSequence);
         }
+        // No partition notices a rollback of all disks, which the archive does not follow.
+        boolean mayLackReleases =
+                log.hasArchive() || PartitionLayout.readNumber(state, PartitionLayout.REPLAY_COUNT_KEY) > 0;
         return Futures.collectResults(outputs.stream()
-                        .map(output -> log.isBodyLost(output.body()))
+                        .map(output -> log.readBodyStatus(output.body()))
                         .toList())
                 .thenApply(results -> {
                     for (int index = 0; index < outputs.size(); index++) {
-                        if (results.get(index)) {
-                            KeyedOutput output = outputs.get(index);
-                            response.addItems(LostItem.newBuilder()
-                                    .setKey(output.key())
-                                    .setMessageId(MessageId.fromReference(output.body())
-                                            .toString()));
+                        if (results.get(index) == BodyStatus.LOST) {
+                            response.addItems(createItem(outputs.get(index)));
+                        } else if (results.get(index) == BodyStatus.RECLAIMED && mayLackReleases) {
+                            response.addReclaimedItems(createItem(outputs.get(index)));
                         }
                     }
                     return response.build();
                 });
+    }
+
+    private static LostItem createItem(KeyedOutput output) {
+        return LostItem.newBuilder()
+                .setKey(output.key())
+                .setMessageId(MessageId.fromReference(output.body()).toString())
+                .build();
     }
 }

@@ -1,6 +1,7 @@
 package io.stageflow.mail.application;
 
 import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEventLog;
@@ -15,6 +16,10 @@ import io.stageflow.mail.lifecycle.MailboxInventory;
 import io.stageflow.mail.lifecycle.RestoreTarget;
 import io.stageflow.mail.lifecycle.RetentionRule;
 import io.stageflow.mail.lifecycle.RetentionSweeper;
+import io.stageflow.mail.mailbox.Filters;
+import io.stageflow.mail.mailbox.StoredMessages;
+import io.stageflow.mail.mailbox.client.FolderMessages;
+import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.mailbox.stage.MailboxStage;
 import io.stageflow.mail.mime.FallbackVerdict;
 import io.stageflow.mail.proto.Envelope;
@@ -31,14 +36,17 @@ import io.stageflow.server.node.Application;
 import io.stageflow.server.node.Application.Services;
 import io.stageflow.server.node.ControlRoutes;
 import io.stageflow.server.node.NodeSettings;
+import io.stageflow.server.node.RequestLookup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The mail graph with its SMTP and IMAP front ends, configured from a node's settings. */
@@ -190,6 +198,17 @@ public final class MailApplication implements Application<Envelope> {
             server.start();
             imapServers.add(server);
         }
+    }
+
+    @Override
+    public Set<String> findReferencedRequests(GraphRuntime<Envelope> runtime, String key, Set<String> requestIds) {
+        return Filters.isForwardKey(key)
+                ? Set.of()
+                : FolderMessages.streamMailbox(new MailboxClient(runtime.getKeyedClient(), key))
+                        .map(FolderMessages.Entry::message)
+                        .map(message -> RequestLookup.getRequestId(StoredMessages.getBodyReference(message)))
+                        .filter(requestIds::contains)
+                        .collect(Collectors.toSet());
     }
 
     @Override

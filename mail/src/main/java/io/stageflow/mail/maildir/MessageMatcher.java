@@ -4,11 +4,9 @@ import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
-import io.stageflow.mail.mailbox.FolderUids;
-import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.StoredMessages;
+import io.stageflow.mail.mailbox.client.FolderMessages;
 import io.stageflow.mail.mailbox.client.MailboxClient;
-import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,16 +45,7 @@ final class MessageMatcher {
     MessageMatcher(MailboxClient client, BodyReader bodyReader) {
         this.client = client;
         this.bodyReader = bodyReader;
-        for (FolderEntry folder : Folders.listFolders(client.readCatalog())) {
-            int folderId = folder.getFolderId();
-            // A query of an unused INBOX or Junk would assign its UIDVALIDITY.
-            if (client.peekState(folderId).getState().getMessageCount() > 0) {
-                FolderUids.splitBatches(client.readUids(folderId))
-                        .forEach(batch -> client.readMessages(folderId, batch)
-                                .getMessagesList()
-                                .forEach(message -> addCandidate(folderId, message)));
-            }
-        }
+        FolderMessages.streamMailbox(client).forEach(entry -> addCandidate(entry.folderId(), entry.message()));
     }
 
     private void addCandidate(int folderId, StoredMessage message) {

@@ -3,6 +3,7 @@ package io.stageflow.mail.maildir;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.FolderUids;
+import io.stageflow.mail.mailbox.client.FolderMessages;
 import io.stageflow.mail.mailbox.client.ImportedFileClient;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.MailboxCommand;
@@ -127,8 +128,7 @@ final class SourceComparison {
                 || unknownUids.contains(uid)
                 || ((includesUnlisted || (isRolledBack && uid > lastKnownUid)) && !listedUids.contains(uid));
         SequenceSet uids = new SequenceSet();
-        FolderUids.splitBatches(client.readUids(folderId))
-                .flatMap(batch -> client.readMessages(folderId, batch).getMessagesList().stream())
+        FolderMessages.streamFolder(client, folderId)
                 .filter(message -> message.getSourceUid() != 0 && isLost.test(message.getSourceUid()))
                 .map(StoredMessage::getUid)
                 .forEach(uids::add);

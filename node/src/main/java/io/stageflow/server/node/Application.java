@@ -11,6 +11,7 @@ import io.stageflow.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.DoubleSupplier;
 
 /** What a program adds to a node: a graph, and the front ends that feed and read it. */
@@ -44,6 +45,14 @@ public interface Application<I> {
     /** Returns the node's weight for a load balancer, from 0 to 100. Thread-safe. */
     default int getWeightPercent() {
         return 100;
+    }
+
+    /**
+     * Returns those of {@code requestIds} to whose reclaimed bodies {@code key} still refers, because a replay or a
+     * restore has undone their release. {@code cluster list-lost} adds them. Thread-safe; may block.
+     */
+    default Set<String> findReferencedRequests(GraphRuntime<I> runtime, String key, Set<String> requestIds) {
+        return Set.of();
     }
 
     /**

@@ -50,7 +50,7 @@ public final class MonitoringRoutes {
         stages = ClusterStatus.Stage.listStages(graph);
     }
 
-    void addRoutes() {
+    void addRoutes(LostItemsPage.ReferenceFinder references) {
         long startNanos = environment.getEventLoop().getNanoTime();
         environment
                 .getMetrics()
@@ -88,7 +88,7 @@ public final class MonitoringRoutes {
         server.addRoute(
                 "GET",
                 "/lost-items",
-                exchange -> AdminServer.Response.createJson(200, LostItemsPage.readPage(exchange, node)));
+                exchange -> AdminServer.Response.createJson(200, LostItemsPage.readPage(exchange, node, references)));
         server.addRoute(
                 "GET",
                 "/lost-ranges",

@@ -131,7 +131,9 @@ public final class NodeProcess {
                 startedNode.getKeyedClient(),
                 cpuMeter::getCoreLimit);
         environment.listenForPeers();
-        new MonitoringRoutes(environment, startedNode, services, graph).addRoutes();
+        new MonitoringRoutes(environment, startedNode, services, graph)
+                .addRoutes(
+                        (key, requestIds) -> application.findReferencedRequests(services.runtime(), key, requestIds));
         new ControlRoutes(startedNode, services, nodeSettings).addRoutes(settings);
         new LossMonitor(
                         environment,

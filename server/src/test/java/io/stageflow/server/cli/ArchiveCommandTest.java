@@ -107,6 +107,42 @@ class ArchiveCommandTest {
         }
     }
 
+    @Test
+    void listsMailAsLostThatTheArchiveErasedAfterTheRestoredCopy() throws Exception {
+        Path store = Files.createDirectory(directory.resolve("store"));
+        try (ProductionCluster cluster = new ProductionCluster(
+                directory,
+                ProductionCluster.SYNTHETIC_USERS + "archive.url = file://" + store
+                        + "\narchive.after = 1s\nerasure_period = 15s\n")) {
+            cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
+            String keptId = cluster.sendMessage(0, "user1", "keptword");
+            String erasedId = cluster.sendMessage(0, "user1", "erasedword");
+            waitForVerification(cluster, "2 have no copy on a node");
+            restartAfterCopy(cluster, "data-", "copy-");
+            cluster.waitUntil("archive resume", result -> result.exitCode() == 0);
+            cluster.runImap("user1", "SELECT INBOX", "STORE 2 +FLAGS (\\Deleted)", "EXPUNGE");
+            waitForVerification(cluster, "1 intact records");
+
+            restartAfterCopy(cluster, "copy-", "data-");
+            cluster.waitUntil("archive take-over", result -> result.exitCode() == 0);
+
+            cluster.waitUntil(
+                    "cluster list-lost", result -> result.output().contains(erasedId + "  user1@example.test"));
+            assertThat(cluster.runCommand("cluster list-lost").output()).doesNotContain(keptId + "  ");
+        }
+    }
+
+    private void restartAfterCopy(ProductionCluster cluster, String sourcePrefix, String targetPrefix)
+            throws Exception {
+        cluster.killNodes(List.of(0, 1, 2));
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            Path target = directory.resolve(targetPrefix + nodeId);
+            FileUtils.deleteDirectory(target.toFile());
+            FileUtils.copyDirectory(directory.resolve(sourcePrefix + nodeId).toFile(), target.toFile());
+            cluster.startNode(nodeId);
+        }
+    }
+
     private static void waitForVerification(ProductionCluster cluster, String expectedText) throws Exception {
         cluster.waitUntil(
                 "archive verify",

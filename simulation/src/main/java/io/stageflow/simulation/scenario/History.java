@@ -63,7 +63,8 @@ final class History {
 
     /** Returns how often {@code nodeId} has started since a key first applied {@code operation}. */
     int countLaterStarts(int nodeId, Operation operation) {
-        return Collections.frequency(processNodeIds.subList(operation.earlierProcessCount, processNodeIds.size()), nodeId);
+        return Collections.frequency(
+                processNodeIds.subList(operation.earlierProcessCount, processNodeIds.size()), nodeId);
     }
 
     void onSync(int nodeId, byte[] sectors) {
@@ -151,7 +152,8 @@ final class History {
                         !coverage.contains(sequence)
                                 || operation.releasingKeys.contains(key)
                                 || Objects.equals(checksums.get(sequence), Arrays.hashCode(operation.body))
- || (operation.interruptedKeys.contains(key) && Objects.equals(checksums.get(sequence), ListGraph.FALLBACK_CHECKSUM)),
+                                || (operation.interruptedKeys.contains(key)
+                                        && Objects.equals(checksums.get(sequence), ListGraph.FALLBACK_CHECKSUM)),
                         () -> "%s key=%s sequence=%d checksum=%s"
                                 .formatted(operation, key, sequence, checksums.get(sequence))));
     }

@@ -17,10 +17,10 @@ import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.simulation.ProcessTerminatedError;
 import io.stageflow.simulation.SimulatedProcess;
 import java.io.IOException;
-import java.util.stream.Collectors;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * The graph of one simulated process. A stateless stage computes the checksum of a request's body, the keyed stage
@@ -186,7 +186,8 @@ final class ListGraph implements StatelessStage<Integer, ListGraph.Item>, KeyedS
                     .collect(Collectors.groupingBy(StageAttempt::getScope))
                     .values()
                     .stream()
-                    .anyMatch(attempts -> attempts.size() >= FATAL_ATTEMPT_COUNT && attempts.stream().anyMatch(StageAttempt::getIsIsolated));
+                    .anyMatch(attempts -> attempts.size() >= FATAL_ATTEMPT_COUNT
+                            && attempts.stream().anyMatch(StageAttempt::getIsIsolated));
         } catch (IOException _) {
             return false;
         }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.cluster.archive.Archive;
 import io.stageflow.cluster.archive.format.BlockId;
 import io.stageflow.cluster.archive.proto.BlockRow;
+import io.stageflow.cluster.keyed.proto.LostItem;
 import io.stageflow.cluster.keyed.proto.LostItemsResponse;
+import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.RecordLostException;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.BodyUnreadableException;
@@ -466,8 +468,7 @@ class EvictionTest extends ArchiveFixture {
     }
 
     @Test
-    @ExpectedFailure(issue = "AR3", message = "lost items after the restore")
-    void listsARecordAsLostThatWasErasedAfterTheRestoredCopy() {
+    void listsARecordAsReclaimedThatWasErasedAfterTheRestoredCopy() {
         List<Element> elements = sendRequests("a", 2, 1000);
         awaitEvicted(elements);
         List<SimulatedMachine.StorageImage> images = snapshotMachines();
@@ -480,9 +481,10 @@ class EvictionTest extends ArchiveFixture {
 
         assertThat(cluster.queryKey("a").elements()).hasSize(2);
         assertThat(cluster.runCall(node -> node.listLostItems(cluster.initialMap.findPartitionId("a"), 1))
-                        .getItemsList())
-                .as("lost items after the restore")
-                .hasSize(1);
+                        .getReclaimedItemsList())
+                .map(LostItem::getMessageId)
+                .containsExactly(
+                        MessageId.fromReference(elements.getFirst().reference()).toString());
     }
 
     @Test

@@ -180,14 +180,20 @@ public final class ReplicatedLog implements MessageLog {
                         failure != null && Futures.unwrapFailure(failure) instanceof RecordArchivedException);
     }
 
-    /** Reads a body, and returns whether a part of it has no readable copy although it was not reclaimed. */
     public CompletableFuture<Boolean> isBodyLost(BodyReference reference) {
+        return readBodyStatus(reference).thenApply(status -> status == BodyStatus.LOST);
+    }
+
+    /** Reads a body. Fails while a holder of an unreadable part may still return. */
+    public CompletableFuture<BodyStatus> readBodyStatus(BodyReference reference) {
         return readContent(reference, Priority.CATCH_UP)
                 .thenCompose(this::readChunks)
-                .thenApply(_ -> false)
+                .thenApply(_ -> BodyStatus.READABLE)
                 .exceptionallyCompose(failure -> BodyUnreadableException.isUnreadableOrLost(failure)
                         ? CompletableFuture.completedFuture(
-                                !(Futures.unwrapFailure(failure) instanceof BodyReclaimedException))
+                                Futures.unwrapFailure(failure) instanceof BodyReclaimedException
+                                        ? BodyStatus.RECLAIMED
+                                        : BodyStatus.LOST)
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -198,6 +204,10 @@ public final class ReplicatedLog implements MessageLog {
                 .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
                         ? CompletableFuture.completedFuture(true)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    public boolean hasArchive() {
+        return context.getMap().hasArchive();
     }
 
     /** Whether this node's disk takes no new bodies. */
