@@ -55,3 +55,29 @@ The goal was 40% of the fifth of a node that Raft, mailbox state and peers take 
 
 What remains has no large part: sending and receiving take 3.5 points, flushes and compactions 2.2, and ten kinds of frames each have under a fifth of all.
 An append-only store was not built. It could save at most the 3.3 points of inserts, flushes and compactions, less its own index.
+
+## The third attempt
+
+The goal was 7 points of a node's CPU among 300. **About 2 are expected, from [compactions](state-store-cost.md#files-that-stayed-in-level-0), and up to one more from [long rounds](linger.md#faster-writers-left-the-long-rounds) once nodes are faster.**
+Both came from comparing the nodes' metrics with each other. The merged profile showed neither.
+
+That profile is flat. Outside system calls and RocksDB, no method between the score and the replicas has 0.5% of the CPU. These were not built:
+
+| Candidate | Its whole share, in points | Why not |
+|---|---|---|
+| Open addressing in `EntryCache` | 0.6 | A hit would still touch five cache lines |
+| Arrays for routes and RPC registrations | 0.3 | They save one or two of several cache misses |
+| A timer wheel for RPC timeouts | 0.3 | A second kind of timer |
+| Pooled buffers for frames above 1 MiB | 0.1 | The pool would retain more memory |
+| Whole filters in RocksDB | 0.4 | [They outgrow the cache](reader-sessions.md) |
+| Cycles whatever the idle time | Unknown | The nodes' CPU was idle for 4-8% of the overload, so 19% of the samples had no cycle, and the mean was 9 ms. Those nodes synced the Raft log 35 times a second instead of 20. But IMAP's p99 was 420 ms of 500 already |
+
+### The cost per second among 1,000 nodes
+
+At half of peak, a quarter-core node accepted 44 messages and sent 484 frames a second. From its counters, with responses:
+
+| Relays and leaders | Body reads | Heartbeats | Offloaded scoring | The rest: log appends, Raft, readers and the index |
+|---|---|---|---|---|
+| 111 | 68 | 40 | Up to 19 | About 245 |
+
+The first column is 1.26 requests per message: a writer with 34 deliveries in a round and 31 relays has almost nothing to merge. Long rounds would halve it and add 0.6 s to each delivery, whose limit at that load is 2 s. Nothing was changed.

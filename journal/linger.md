@@ -142,3 +142,18 @@ With clocks that differ by seconds, the maximum was 3.8 s without a retry, but t
 
 Two more costs grew with the cluster, and were removed by their frames in the 300 nodes' profile, without a timing. Each admission tick read the age of all of a writer's queues (0.25% of the CPU); it now reads those that can stall within 2 s.
 Each request computed the median latency of all peers (0.2%, and quadratic in the grid's side); a flush now shares it.
+
+## Faster writers left the long rounds
+
+Samples of the bad day on 300 nodes, by the rate at which a node accepted mail:
+
+| Messages/s | 100-399 | 400-499 | 500-599 | 600-699 | 700-799 |
+|---|---|---|---|---|---|
+| Requests to relays and leaders per second | 43-45 | 46 | 53 | 62 | 70 |
+
+The faster nodes had more than 512 deliveries in a round, and so skipped none. Every gain in speed moves more nodes there, and their majority would end the long rounds of all hops. With relays, the limit is now 1,024.
+Twelve simulated nodes at 1,150 requests a second each submit 240 operations in 6 s instead of 480, and their slowest delivery takes 2.1 s instead of 1.2.
+
+On the bad day every leader still submitted 7 to 8 operations a second, against 3.4 at the peak before it. A writer repeated 1.6 batches a second, against 0.15. The guess was that these overdue batches cause flushes of their own,
+so a variant let them join a long round's flush that is at most 300 ms away. **The simulation does not reproduce the excess**: 75 nodes, three of them paused for 90 ms of every 100, repeated no batch and had 3.37 operations without the variant and 3.35 with it.
+It was not kept. The excess is worth an estimated point of CPU.

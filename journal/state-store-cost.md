@@ -177,3 +177,31 @@ Rejected by the same profile, without building them:
 | Direct writes for the Raft log | 0.3% | The device has no FUA, so the sync and the inode's write remain |
 | Sending frames past Netty's pipeline | 0.5% | Only without TLS, as a second path |
 | Heartbeats that wait for another frame | 0.5% | The wait would count as network delay, and shrink the margin before suspicion |
+
+## Files that stayed in level 0
+
+Flushes and compactions took 4.0% of the bad day's CPU on 300 nodes, far more than the step benchmark predicted. The mean hid the cause. From the first peak to the recovery, the compaction thread ran for
+0.7 s on one node and over 8 s on another, with a median of 2.5 s. The spread correlated with no other metric. Some nodes rewrote their whole store after every flush, and others after every ninth or later.
+
+A start flushes the store 35 to 50 times, mostly with nothing to write. Such a flush stored only the version key, `FF`. The count modulo 12 remained in level 0. RocksDB compacts a file of level 0 together with those that overlap it,
+and only the map group has keys above `FF`. On other nodes, up to 11 of the 12 files that trigger a compaction therefore stayed. Three nodes cannot show this, because all are in the map group, and the step benchmark had no start.
+**Every flush now deletes one common key**, so the files overlap.
+
+Wrong guesses before that one: small flushes by the log's compactor, and compactions that released snapshots start. The first reproduction failed too, because the files stay only if the base level already has their key.
+
+A second source of small files remained. A memtable filled, or the message log reached its 512 MiB, shortly before the Raft log forced its own flush: on the bad day the two logs' intervals were 28 and 27 s.
+
+Six step benchmarks shared two CPUs, with 1.2 million deliveries each, on tmpfs. One run, with equal checksums. Per delivery on one replica:
+
+| Variant; changes are cumulative | Written bytes | Flushes and compactions, µs | Commands and queries, µs | Total with garbage collection, µs |
+|---|---|---|---|---|
+| Before; no file left by the start | 475 | 5.3 | 10.9 | 28.4 |
+| Before; 6 files | 552 | 6.1 | 10.7 | 28.7 |
+| Before; 10 files | 1,132 | 12.3 | 9.8 | 33.3 |
+| The common key, with the same start as the last row | 456 | 5.1 | 11.5 | 29.0 |
+| The message log flushes after 1 GiB | 456 | 5.0 | 11.3 | 28.6 |
+| Two memtables of 30% of the memory instead of three of 20% | 400 | 4.2 | 11.6 | 28.1 |
+
+The longer interval gains nothing by itself, because the memtable then fills first. Its price is a start that indexes up to 1 GiB again; that time was not measured. Reads become slower with the fix, because level 0 now has the intended number of files.
+
+If all 300 nodes compacted as the best tenth did, they would save about 2 points of CPU, less about 0.3 for reads. That is an estimate. The row with 6 files suggests that the defect ends when the store outgrows its first level, so it weighs more in a benchmark than in a year of mail.
