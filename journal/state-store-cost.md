@@ -183,7 +183,7 @@ Rejected by the same profile, without building them:
 Flushes and compactions took 4.0% of the bad day's CPU on 300 nodes, far more than the step benchmark predicted. The mean hid the cause. From the first peak to the recovery, the compaction thread ran for
 0.7 s on one node and over 8 s on another, with a median of 2.5 s. The spread correlated with no other metric. Some nodes rewrote their whole store after every flush, and others after every ninth or later.
 
-A start flushes the store 35 to 50 times, mostly with nothing to write. Such a flush stored only the version key, `FF`. The count modulo 12 remained in level 0. RocksDB compacts a file of level 0 together with those that overlap it,
+A start flushes the store about 35 to 50 times, mostly with nothing to write. Such a flush stored only the version key, `FF`. The count modulo 12 remained in level 0. RocksDB compacts a file of level 0 together with those that overlap it,
 and only the map group has keys above `FF`. On other nodes, up to 11 of the 12 files that trigger a compaction therefore stayed. Three nodes cannot show this, because all are in the map group, and the step benchmark had no start.
 **Every flush now deletes one common key**, so the files overlap.
 
@@ -204,4 +204,7 @@ Six step benchmarks shared two CPUs, with 1.2 million deliveries each, on tmpfs.
 
 The longer interval gains nothing by itself, because the memtable then fills first. Its price is a start that indexes up to 1 GiB again; that time was not measured. Reads become slower with the fix, because level 0 now has the intended number of files.
 
-If all 300 nodes compacted as the best tenth did, they would save about 2 points of CPU, less about 0.3 for reads. That is an estimate. The row with 6 files suggests that the defect ends when the store outgrows its first level, so it weighs more in a benchmark than in a year of mail.
+Six real nodes with heaps of 256 MiB took 900 messages/s for 150 s, one run per build. Before, each flushed mail 7 times, and one node's compaction took only 4 of its 12 files. With all changes, each flushed 4 times,
+and the only compaction took all 12. So short a run shows the mechanism, not the gain.
+
+If all 300 nodes compacted as the best tenth did, they would save about 2 points of CPU, less about 0.3 for reads. That is an estimate. By reading, the defect ends when the store outgrows its first level, so it weighs more in a benchmark than in a year of mail.
