@@ -55,7 +55,7 @@ final class RefusalTable {
             return;
         }
         boolean hasCapacity = isSuspected
-                ? !isRecent(entries[index], epochSecond)
+                ? getRecentBit(entries[index], epochSecond) == 0
                 : countRecentUnsuspectedEntries(hash, epochSecond) < MAX_FORWARDING_ENTRY_COUNT;
         entries[index] = getFingerprint(hash)
                 | (isSuspected ? SUSPECTED_BIT : 0)
@@ -75,13 +75,18 @@ final class RefusalTable {
     void recordSharedRefusals(IntToLongFunction keys, int keyCount, boolean isSuspected, long epochSecond) {
         // Each key misses the processor's cache. The misses overlap only in a loop in which no branch depends on them.
         for (int index = 0; index < keyCount; index++) {
-            int bucketIndex = getBucketIndex(HashCommon.murmurHash3(keys.applyAsLong(index)));
-            prefetchedBits |= entries[bucketIndex] | entries[bucketIndex + BUCKET_SIZE - 1];
+            prefetchKey(keys.applyAsLong(index));
         }
 
         for (int index = 0; index < keyCount; index++) {
             recordRefusal(keys.applyAsLong(index), isSuspected, /* isLocal= */ false, epochSecond);
         }
+    }
+
+    /** Loads the bucket of {@code key} into the processor's cache. */
+    void prefetchKey(long key) {
+        int bucketIndex = getBucketIndex(HashCommon.murmurHash3(key));
+        prefetchedBits |= entries[bucketIndex] | entries[bucketIndex + BUCKET_SIZE - 1];
     }
 
     /** Removes the keys that partners have not seen, and passes them to {@code consumer}. */
@@ -95,33 +100,43 @@ final class RefusalTable {
     /** Returns the index of the entry for {@code hash}, or else of the entry that it would replace. */
     private int findIndex(long hash, long epochSecond) {
         int startIndex = getBucketIndex(hash);
-        int oldestIndex = startIndex;
-        int oldestAge = -1;
+        int fingerprint = getFingerprint(hash);
         for (int index = startIndex; index < startIndex + BUCKET_SIZE; index++) {
             int entry = entries[index];
-            if (entry == 0 || (entry & FINGERPRINT_MASK) == getFingerprint(hash)) {
+            if (entry == 0 || (entry & FINGERPRINT_MASK) == fingerprint) {
                 return index;
             }
-            int age = getAgeSeconds(entry, epochSecond) * ((entry & SUSPECTED_BIT) == 0 ? 1 : SUSPECTED_AGE_FACTOR);
-            if (age > oldestAge) {
-                oldestAge = age;
-                oldestIndex = index;
-            }
         }
-        return oldestIndex;
+        return findOldestIndex(startIndex, epochSecond);
+    }
+
+    /** Returns the first of the oldest entries of a full bucket. A branch on each age would often be mispredicted. */
+    private int findOldestIndex(int startIndex, long epochSecond) {
+        int maxRank = 0;
+        for (int offset = 0; offset < BUCKET_SIZE; offset++) {
+            int entry = entries[startIndex + offset];
+            int age = getAgeSeconds(entry, epochSecond) * (1 + getSuspectedBit(entry) * (SUSPECTED_AGE_FACTOR - 1));
+            maxRank = Math.max(maxRank, age * BUCKET_SIZE + (BUCKET_SIZE - 1 - offset));
+        }
+        return startIndex + (BUCKET_SIZE - 1 - maxRank % BUCKET_SIZE);
     }
 
     private int countRecentUnsuspectedEntries(long hash, long epochSecond) {
         int startIndex = getBucketIndex(hash);
         int count = 0;
         for (int index = startIndex; index < startIndex + BUCKET_SIZE; index++) {
-            count += (entries[index] & SUSPECTED_BIT) == 0 && isRecent(entries[index], epochSecond) ? 1 : 0;
+            count += (1 - getSuspectedBit(entries[index])) & getRecentBit(entries[index], epochSecond);
         }
         return count;
     }
 
-    private static boolean isRecent(int entry, long epochSecond) {
-        return entry != 0 && getAgeSeconds(entry, epochSecond) < SenderRegistry.MIN_RETENTION_SECONDS;
+    private static int getSuspectedBit(int entry) {
+        return Integer.bitCount(entry & SUSPECTED_BIT);
+    }
+
+    /** Returns 1 if {@code entry} is not empty and is younger than the minimum retention, without a branch. */
+    private static int getRecentBit(int entry, long epochSecond) {
+        return ((entry | -entry) & (getAgeSeconds(entry, epochSecond) - SenderRegistry.MIN_RETENTION_SECONDS)) >>> 31;
     }
 
     private static int getBucketIndex(long hash) {

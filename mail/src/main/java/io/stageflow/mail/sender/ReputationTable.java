@@ -29,8 +29,8 @@ final class ReputationTable {
 
     private final int capacityPerList;
     private final int minVerdictCount;
-    private final Long2LongLinkedOpenHashMap goodHistories = new Long2LongLinkedOpenHashMap();
-    private final Long2LongLinkedOpenHashMap otherHistories = new Long2LongLinkedOpenHashMap();
+    private final SenderMap goodHistories = new SenderMap();
+    private final SenderMap otherHistories = new SenderMap();
     private final LongLinkedOpenHashSet unsharedKeys = new LongLinkedOpenHashSet();
 
     ReputationTable(int capacityPerList, int minVerdictCount) {
@@ -40,6 +40,11 @@ final class ReputationTable {
 
     int getSize() {
         return goodHistories.size() + otherHistories.size();
+    }
+
+    void prefetchKey(long key) {
+        goodHistories.prefetchKey(key);
+        otherHistories.prefetchKey(key);
     }
 
     SenderClass classifyKey(long key, long epochSecond) {

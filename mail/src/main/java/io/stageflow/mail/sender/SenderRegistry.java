@@ -65,7 +65,7 @@ public final class SenderRegistry {
     private final ReputationTable networks = new ReputationTable(49_000, 8);
     private final RefusalTable refusals = new RefusalTable();
     /** Admitted messages in the high 32 bits and refusals in the low 32 bits, in LRU order. */
-    private final Long2LongLinkedOpenHashMap countsBySender = new Long2LongLinkedOpenHashMap();
+    private final SenderMap countsBySender = new SenderMap();
 
     private volatile @Nullable DnsBlocklists blocklists;
 
@@ -159,6 +159,11 @@ public final class SenderRegistry {
         }
         long key = SenderKeys.createKey(addressHigh, addressLow);
         long epochSecond = getEpochSecond();
+        // A new sender misses the processor's cache in each table. The misses overlap only before the first probe.
+        addresses.prefetchKey(key);
+        networks.prefetchKey(SenderKeys.getNetworkKey(key));
+        refusals.prefetchKey(key);
+        countsBySender.prefetchKey(key);
         SenderClass senderClass = classifyVerdicts(key, epochSecond);
         return isRetryEvidence(senderClass, key, epochSecond)
                         && refusals.getWaitSeconds(key, epochSecond) >= MIN_RETRY_WAIT_SECONDS
