@@ -1,6 +1,7 @@
 package io.stageflow.cluster.log;
 
 import io.stageflow.core.graph.BodyReference;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster-wide id of a record. Sequences start at 1. */
 public record MessageId(StreamId streamId, long sequence) {
@@ -16,6 +17,17 @@ public record MessageId(StreamId streamId, long sequence) {
 
     public static MessageId fromReference(BodyReference reference) {
         return RecordLocation.decode(reference.encoded()).messageId();
+    }
+
+    // The generated methods of nested records are chains of method handles, which are slow until C2 inlines them.
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof MessageId id && sequence == id.sequence && streamId.compareTo(id.streamId) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * (31 * streamId.nodeId() + Long.hashCode(streamId.epoch())) + Long.hashCode(sequence);
     }
 
     @Override

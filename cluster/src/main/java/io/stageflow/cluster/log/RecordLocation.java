@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The logical address of one record on one pair, which is the copyset without {@code excludedSlot}.
@@ -136,6 +137,21 @@ public record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, Me
     /** Returns an index key above all those of this stream on this pair. */
     public byte[] toStreamEndKey() {
         return addToSequence(Long.MAX_VALUE - messageId.sequence()).toIndexKey();
+    }
+
+    // See MessageId for why these are not generated.
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof RecordLocation location
+                && copysetId == location.copysetId
+                && excludedSlot == location.excludedSlot
+                && isCopy == location.isCopy
+                && messageId.equals(location.messageId);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * (31 * (31 * copysetId + excludedSlot) + Boolean.hashCode(isCopy)) + messageId.hashCode();
     }
 
     private int getVariant() {
