@@ -82,3 +82,4 @@ But at ordinary load it promotes five times as much, and a full collection pause
 | zstd | 4.7% | Faster parameters cost disk space |
 | Replies and reads on client sockets | About 4% | Two writes per message is the protocol's minimum for these clients |
 | The log's writes | 4% | The kernel has 2.1 points: a direct write and a sync for 29 groups per second |
+| Streams | 3.2% | That is time below `java.util.stream`, outside our own methods. Loops might save half, but no caller has over 0.13 points. Not tried |
