@@ -89,8 +89,9 @@ public final class NiceValues {
             }
             if (FIRST_THREADS.matcher(status.name()).find()) {
                 SETTER.setNiceValue(PRIO_PROCESS, threadId, EVENT_LOOP_NICE_VALUE);
-            } else if (CLIENT_THREADS.matcher(status.name()).find()) {
-                SETTER.setNiceValue(PRIO_PROCESS, threadId, CLIENT_NICE_VALUE);
+            } else if (CLIENT_THREADS.matcher(status.name()).find()
+                    && SETTER.setNiceValue(PRIO_PROCESS, threadId, CLIENT_NICE_VALUE) == 0) {
+                ShortSlices.shortenSlice(threadId, status.name(), CLIENT_NICE_VALUE);
             }
         });
     }

@@ -3,6 +3,7 @@ package io.stageflow.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,29 @@ class NiceValuesTest {
 
         assertThat(callOnThread(threadName, () -> List.of(updateCurrentThread(true), updateCurrentThread(false))))
                 .containsExactly(coldNiceValue, warmNiceValue);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ForkJoinPool-1-worker-1,true", "raft-wal,true", "smtp-accept-3-1,false", "worker,false"})
+    void shortensTheSlicesOfThreadsThatTheLoopWakesButNotOfTheirChildren(String threadName, boolean isShort)
+            throws Exception {
+        assumeTrue(ThreadStatus.readStatus(THREAD_DIRECTORY).niceValue() == 0, "The tests run with a nice value");
+        assumeTrue(callOnThread("probe", NiceValues::raiseCurrentThread), "RLIMIT_NICE is below 32");
+        String[] release = System.getProperty("os.version").split("\\D", -1);
+        assumeTrue(100 * Integer.parseInt(release[0]) + Integer.parseInt(release[1]) >= 612, "Linux is before 6.12");
+
+        List<Boolean> areShort = callOnThread(threadName, () -> {
+            NiceValues.raiseNewThreads(
+                    Map.of(ThreadStatus.readCurrentThreadId(), ThreadStatus.readStatus(THREAD_DIRECTORY)));
+            return List.of(hasShortSlice(), callOnThread("child", NiceValuesTest::hasShortSlice));
+        });
+
+        assertThat(areShort).containsExactly(isShort, false);
+    }
+
+    private static boolean hasShortSlice() throws Exception {
+        return Files.readAllLines(THREAD_DIRECTORY.resolve("sched")).stream()
+                .anyMatch(line -> line.matches("se\\.slice +: +" + ShortSlices.SLICE_NANOS));
     }
 
     private static int updateCurrentThread(boolean isCold) throws Exception {
