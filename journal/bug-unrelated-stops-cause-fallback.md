@@ -39,4 +39,4 @@ The mail index stores a document for a fallback, which each search scans.
 
 The scenario now stores a value for this fallback, and accepts it in an answer only if two independent records agree. The simulation has seen that node start three times since the output was applied,
 and the node's journal has three interrupted attempts at the sequence, one of them isolated. A missing result, and a fallback for any other cause, still fail. Seeds without such a fallback keep their traces.
-The seed failed on its build, and passed with only the checker replaced.
+The seed failed on its build, and passed with only the checker replaced. With a planted fallback after one death, 3 of 12 seeds failed I12. With one after two deaths, none of 60 did, presumably because none reached it.

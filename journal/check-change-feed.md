@@ -52,3 +52,7 @@ The feed itself omitted nothing. Three earlier runs lacked the record of expunge
 The history check of run 1 found another omission. Two messages whose expunge was lost had reappeared without a body, and `list-lost` did not name them. It took every reclaimed body for an expunge, which was also the cause of AR3.
 A partition cannot tell the two apart, because a stage need not delete its outputs. After a replay, or with an archive, it therefore reports the outputs with reclaimed bodies separately, and the application says which of them it still refers to.
 The mail service reads that mailbox's records, which also excludes an expunge during the command. The random reads behind `StageflowDataLost` still ignore such bodies.
+
+Four runs with that fix had no such omission, and no unexplained delivery. One of them failed `wrong_flag`: a copy had kept its flag through the replay, but its body was lost.
+The checker then cannot identify it under the new UIDVALIDITY, and passes on only the flags that a STORE has set. That false alarm is open.
+One of the earlier runs failed `slow_delivery` with 39.6 s, which includes the time before the losses were declared.

@@ -66,6 +66,8 @@ The first version compared file ids, but those of an export are equal for two me
 
 Random appends, moves, renames and deletions on a real Dovecot, half of them with its GUIDs hidden by a proxy, found a mistake in the first version: a folder on which the operator had decided still held its name,
 so no option let a later folder of that name in. It now gets a suffix too.
+After that fix, 138 rounds on 12 accounts ended with equal folders, and 33 runs were first refused without a change. One account stopped at a refusal that asks for `--unknown-files`,
+apparently because an expunged folder had returned to its former name.
 
 Still undetectable: a folder that no listing has ever shown, and a virtual folder without one of the three attributes.
 
