@@ -36,7 +36,7 @@ final class ProviderDayScenario {
 
     private static final double NOTIFICATIONS_PER_SECOND = 2;
     private static final double FILL_DELIVERIES_PER_NODE_SECOND = 8_000;
-    private static final double FILL_MESSAGES_PER_NODE_SECOND = 200;
+    private static final double FILL_MESSAGES_PER_NODE_SECOND = 400;
     private static final Duration FILL_STALL_TIMEOUT = Duration.ofMinutes(2);
     private static final double FIRST_RATE_PER_CORE = 10;
     private static final int MAX_STEP_COUNT = 10;
