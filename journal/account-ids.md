@@ -44,6 +44,16 @@ but the model test showed that it can give one person two mailboxes:
 
 The three were late nodes that reported an old removal, which ended the successor's account.
 
+### Renames that a node has not seen
+
+The redesign first found a rename only by comparing a node's two last indexes, and deleted the tests of the other cases. Restored, they failed: a joining or wiped node that
+was the first to have a rename delivered to an empty mailbox, and so did a removed line that returned with another form of its domain. `attach` then left that mail behind.
+
+`UnseenRenames` now asks the registry. A line whose address has no first hash waits if one of its aliases or spellings has its hash, as the first one or in its last account.
+A check per alias would be a million reads for a million aliases, so it reads each bucket once. A file without candidates costs one more pass over its index, which was not timed.
+
+One case stays open (RN1): the hash changes again before any node has recorded the rename. The former queue of unrecorded versions covered that.
+
 ## Rolling upgrade
 
 Nodes of b4d3e84c still infer. Upgraded ones write nothing until format version 4, keep the old index file, and serve only its lines. Serving what

@@ -57,6 +57,7 @@ record UserFileChanges(FileAccounts accounts, @Nullable UserIndex previous, long
                         .filter(user -> index.findIdOwner(user.getAddress()) != null
                                 && registry.findLastMailbox(user.getAddress()).isEmpty()),
                 user -> accounts.reportPossibleOwner(user, epoch, user.getAddress()));
+        new UnseenRenames(accounts, previous, index).reportRenames(epoch);
         recordFirstHashes(this::streamNewLinesWithoutId);
         return epoch;
     }

@@ -177,6 +177,14 @@ public record FileAccounts(AccountRegistry registry, BooleanSupplier isWritable)
         });
     }
 
+    /** Whether the last recorded account of the address of {@code user} has had its hash. */
+    public boolean hasLastHash(DirectoryEntry user) {
+        return isListed(user.getAddress())
+                && registry.updateHistory(user.getAddress(), _ -> {}).reversed().stream()
+                        .limit(1)
+                        .anyMatch(account -> hasCredential(account, user) || hasFingerprint(account, user));
+    }
+
     /** Whether users may have been removed before the registry existed. {@code isKnown} records that they may. */
     public boolean hasUnrecordedRemovals(boolean isKnown) {
         return registry.updateRoot(root -> root.setHasUnrecordedRemovals(isKnown || root.getHasUnrecordedRemovals()))

@@ -150,6 +150,15 @@ class RegistryUpgradeTest {
         node.assertUnavailable("carol@a.test");
     }
 
+    @Test
+    void givesMailFromBeforeTheRegistryToNoUserWhoIsAddedDuringTheUpgrade() throws IOException {
+        cluster.deliverMessage("carol@a.test");
+        TestNode node = upgradeNode(Base64.getDecoder().decode(VERSION_1_INDEX), formatUser("carol@a.test", "first"));
+        node.assertUnavailable("carol@a.test");
+        node.detachMailbox("carol@a.test");
+        assertThat(node.logIn("carol@a.test", "first")).isNotEqualTo("carol@a.test");
+    }
+
     private TestNode upgradeNode(byte[] index, String... lines) throws IOException {
         cluster.isUnavailable = true;
         TestNode node = new TestNode(cluster, testDirectory);

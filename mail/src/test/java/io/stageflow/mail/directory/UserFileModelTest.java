@@ -20,12 +20,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Edits the lines of persons at random, while nodes are late, skip versions, restart and lose their disks. No answer
- * gives a person another one's mailbox, or a second one. After the operator's decisions, nobody waits.
+ * Edits the lines of persons at random, while nodes are late, skip versions, are isolated, restart and lose their
+ * disks. No answer gives a person another one's mailbox, or a second one. After the operator's decisions, nobody waits.
  */
 class UserFileModelTest {
     private static final List<String> ADDRESSES = List.of("bob@a.test", "carol@a.test", "dave@a.test");
-    private static final int SEED_COUNT = 20;
+    private static final int SEED_COUNT = Integer.getInteger("users.seedCount", 20);
     /** In these, a late node reports a removal after a successor's account has started. */
     private static final int[] LATE_REMOVAL_SEEDS = {98, 148, 163};
 
@@ -56,6 +56,16 @@ class UserFileModelTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void separatesPersons(int seed) throws IOException {
+        runScenario(seed, /* isolatesNodes= */ false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void separatesPersonsWhileNodesAreIsolated(int seed) throws IOException {
+        runScenario(seed, /* isolatesNodes= */ true);
+    }
+
+    private void runScenario(int seed, boolean isolatesNodes) throws IOException {
         Random random = new Random(seed);
         versions.add(Map.of(ADDRESSES.getFirst(), createPerson("")));
         for (int index = 0; index < NODE_COUNT; index++) {
@@ -63,16 +73,21 @@ class UserFileModelTest {
         }
         for (int step = 0; step < STEP_COUNT; step++) {
             int nodeIndex = random.nextInt(NODE_COUNT);
-            switch (random.nextInt(4)) {
+            switch (random.nextInt(isolatesNodes ? 5 : 4)) {
                 case 0 -> editFile(random);
                 case 1 -> decideWaitingUsers(nodeIndex);
+                case 4 -> setIsolated(nodeIndex, true);
                 default ->
                     loadVersion(
                             nodeIndex, random.nextInt(versionIndexes[nodeIndex], versions.size()), random.nextInt(8));
             }
-            IntStream.range(0, NODE_COUNT).forEach(this::checkNode);
+            // An isolated node blocks the lookup of a changed line.
+            IntStream.range(0, NODE_COUNT)
+                    .filter(index -> !nodes.get(index).isIsolated)
+                    .forEach(this::checkNode);
         }
         for (int index = 0; index < NODE_COUNT; index++) {
+            setIsolated(index, false);
             loadVersion(index, versions.size() - 1, -1);
         }
         decideWaitingUsers(0);
@@ -115,7 +130,15 @@ class UserFileModelTest {
         }
     }
 
+    private void setIsolated(int nodeIndex, boolean isIsolated) {
+        if (nodes.get(nodeIndex).isIsolated != isIsolated) {
+            trace.add("node %d isIsolated=%s".formatted(nodeIndex, isIsolated));
+            nodes.get(nodeIndex).isIsolated = isIsolated;
+        }
+    }
+
     private void decideWaitingUsers(int nodeIndex) throws IOException {
+        setIsolated(nodeIndex, false);
         loadVersion(nodeIndex, versions.size() - 1, -1);
         for (String address : checkNode(nodeIndex)) {
             String mailbox =
