@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.stageflow.control.admission.FairLifoQueue;
 import io.stageflow.core.metrics.Metrics;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +40,7 @@ class ReaderAdmissionTest {
     private int commandCount;
     private int sessionCount;
     private long loginMillis;
+    private Supplier<String> sessionOwner = () -> "owner";
     private long commandWaitMillis;
 
     @BeforeEach
@@ -153,6 +156,25 @@ class ReaderAdmissionTest {
         assertThat(sessionCount).isBetween(80 * MEASURED_SECONDS, 200 * MEASURED_SECONDS);
     }
 
+    /** Each of the storm's addresses connects ten times, and those of other users once. */
+    @Test
+    @ExpectedFailure(issue = "LS2", message = "admitted sessions of other users")
+    void stormOfSlowHashesFromManyAddressesRefusesNoOtherUser() {
+        coreLimit = 0.5;
+        foreignDelayMillis = 50;
+        loginMillis = 60_000;
+        sessionOwner = () -> "storm" + nowMillis % 2500;
+        List<Integer> admittedUsers = new ArrayList<>();
+        for (int index = 0; index < 50; index++) {
+            int user = index;
+            runAfter(
+                    10_000 + 97L * user,
+                    () -> admitRequest(admission.sessions, "user" + user, () -> admittedUsers.add(user)));
+        }
+        runLoad(150, 200, 25);
+        assertThat(admittedUsers).as("admitted sessions of other users").hasSize(50);
+    }
+
     @Test
     void oneAddressLeavesHalfOfTheRateToOthers() {
         for (int index = 0; index < 10_000; index++) {
@@ -182,7 +204,7 @@ class ReaderAdmissionTest {
                 admission.load.recordMessage();
             }
             for (long count = countArrivals(sessionRate); count > 0; count--) {
-                admitRequest(admission.sessions, () -> {
+                admitRequest(admission.sessions, sessionOwner.get(), () -> {
                     sessionCount++;
                     startLogin();
                 });

@@ -2,12 +2,14 @@ package io.stageflow.mail.rescan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyDirectory;
 import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.filter.FilterStage;
@@ -30,6 +32,7 @@ import io.stageflow.mail.score.ScoreStage;
 import io.stageflow.mail.score.SignatureSet;
 import io.stageflow.mail.score.SpamModel;
 import io.stageflow.mail.search.IndexStage;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,6 +57,7 @@ class RescannerTest {
 
     private InMemoryRuntime<Envelope> runtime;
     private FallbackList list;
+    private CompletableFuture<FallbackList> reachableList;
     private Rescanner rescanner;
     private MailboxClient client;
     private BodyReference body;
@@ -66,12 +70,9 @@ class RescannerTest {
     @BeforeEach
     void deliverFallback(@TempDir Path directory) throws IOException {
         IndexStage indexStage = new IndexStage(directory, 16 << 20);
-        indexStage.setObserver((headerPrefix, reference) -> {
-            if (FallbackVerdict.isFallback(headerPrefix)) {
-                list.addMessage(reference);
-            }
-            return null;
-        });
+        indexStage.setObserver((headerPrefix, reference) -> FallbackVerdict.isFallback(headerPrefix)
+                ? FallbackList.addMessageAsync(reachableList, reference)
+                : null);
         ScoreStage scoreStage = new ScoreStage(SpamModel.loadDefault(), SignatureSet.loadFiles(List.of()));
         runtime = new InMemoryRuntime<>(MailGraph.createGraph(
                 new ScanStage(),
@@ -81,6 +82,7 @@ class RescannerTest {
                 new FilterStage("localhost", '/', false),
                 indexStage));
         list = new FallbackList(new AccountRegistry(runtime.getKeyedClient()), new NoteDirectory());
+        reachableList = CompletableFuture.completedFuture(list);
         rescanner = new Rescanner(
                 list,
                 runtime,
@@ -119,6 +121,20 @@ class RescannerTest {
         assertThat(runtime.getKeyedClient().listReleases()).isEmpty();
         client.expungeMessages(INBOX_ID, client.readUids(INBOX_ID), false);
         assertThat(runtime.getKeyedClient().listReleases()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "FB1", message = "indexing while the list of fallbacks is unavailable")
+    void indexesMailWhileTheListIsUnavailable() {
+        reachableList = CompletableFuture.failedFuture(new UnavailableException("no majority"));
+        scanAction = RescannerTest::failScan;
+        runtime.submitRequest(MAILBOXES, ENVELOPE, MESSAGE);
+        scanAction = () -> {};
+        runtime.submitRequest(MAILBOXES, ENVELOPE, MESSAGE);
+
+        assertThatCode(runtime.getDeferredClient(MailGraph.INDEX_STAGE)::processBacklog)
+                .as("indexing while the list of fallbacks is unavailable")
+                .doesNotThrowAnyException();
     }
 
     /** Rspamd would learn from a move. */

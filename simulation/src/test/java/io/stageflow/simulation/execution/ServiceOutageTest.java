@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.core.graph.ServiceCrashException;
+import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.simulation.SimulatedProcess;
 import io.stageflow.testsupport.ExpectedFailure;
@@ -141,6 +142,28 @@ class ServiceOutageTest {
         sendRequests();
         cluster.awaitItemCount(REQUEST_IDS.size());
         assertThat(cluster.appliedItems).containsExactlyInAnyOrderElementsOf(REQUEST_IDS);
+    }
+
+    /** The timeouts are those of a scanner with the default {@code score.scan_timeout}. */
+    @Test
+    @ExpectedFailure(issue = "SC2", message = "delay of the request after the hanging one")
+    void hangingCallDelaysNoLaterRequestOfItsSessionBeyondThirtySeconds() {
+        Duration scanTimeout = Duration.ofSeconds(130);
+        cluster.stageTimeout = scanTimeout.plus(StatelessStage.DEFAULT_TIMEOUT);
+        cluster.work = (environment, requestId) -> {
+            if (requestId == 100) {
+                SimulatedProcess.blockTask(environment, scanTimeout.toNanos());
+                throw new IllegalStateException("the call timed out");
+            }
+        };
+        var session = cluster.openSession(0);
+        cluster.sendRequest(session, 100);
+        cluster.sendRequest(session, 1);
+        long startNanos = getNanoTime();
+        cluster.simulation.runUntil(() -> cluster.appliedItems.contains(1), Duration.ofSeconds(270));
+        assertThat(Duration.ofNanos(getNanoTime() - startNanos))
+                .as("delay of the request after the hanging one")
+                .isLessThan(Duration.ofSeconds(30));
     }
 
     private void sendRequests() {

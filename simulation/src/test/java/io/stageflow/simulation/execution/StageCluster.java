@@ -38,6 +38,7 @@ final class StageCluster {
 
     BiConsumer<NodeEnvironment, Integer> work = (_, _) -> {};
     BooleanSupplier isStageAvailable = () -> true;
+    Duration stageTimeout = StatelessStage.DEFAULT_TIMEOUT;
 
     StageCluster(int nodeCount) {
         ClusterMap initialMap = SimulatedCluster.createMap(nodeCount);
@@ -94,6 +95,11 @@ final class StageCluster {
             @Override
             public boolean isBlocking() {
                 return true;
+            }
+
+            @Override
+            public Duration getTimeout() {
+                return stageTimeout;
             }
 
             @Override

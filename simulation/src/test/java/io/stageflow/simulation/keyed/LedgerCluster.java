@@ -86,6 +86,12 @@ final class LedgerCluster {
         simulation.advanceTime(Duration.ofSeconds(2));
     }
 
+    /** Sends a linearizable query as soon as the command is confirmed. */
+    int addAmountAndReadBalance(int amount) {
+        runCall(node -> node.getKeyedClient().executeCommand(KEY, INTEGER_CODEC.encode(amount)));
+        return decodeAmount(runCall(node -> node.getKeyedClient().runQuery(KEY, new byte[0])));
+    }
+
     /** Returns the balance on each running replica. */
     List<Integer> readBalances() {
         return machines.listRunningNodes().stream()

@@ -3,7 +3,10 @@ package io.stageflow.simulation.keyed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.KeyedView;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +67,23 @@ class UndeclaredSettingTest {
 
         cluster.sendAmounts(10);
         assertThat(cluster.readBalances()).containsExactly(20, 20, 20);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB12", message = "balances that clients read before the replica is outvoted")
+    void replicaWithAChangedSettingBehindAnInterfaceGivesNoWrongAnswer() {
+        List<Integer> balances = new ArrayList<>();
+        for (int changedNodeId = 0; changedNodeId < 3; changedNodeId++) {
+            int[] fees = new int[3];
+            LedgerCluster cluster = new LedgerCluster(
+                    createStage(() -> fees[0]), createStage(() -> fees[1]), createStage(() -> fees[2]));
+            fees[changedNodeId] = 1;
+            balances.add(cluster.addAmountAndReadBalance(10));
+        }
+
+        assertThat(balances)
+                .as("balances that clients read before the replica is outvoted")
+                .containsOnly(10);
     }
 
     private static LedgerStage createStage(IntSupplier fee) {
