@@ -106,3 +106,20 @@ The second row is a regression (SR1). A message takes longer in an overload, so 
 and refuse new connections meanwhile. A machine of the 300-node run showed the same 7 s. Without overload batching the row is 95-100%, and without cycles 100%. Its limit of 99% was marginal before: c5814c27 met it for 6 of the 12 lengths.
 
 Four stays, because a lasting overload matters more than the seconds after it. [New mail now goes first after a surge](recovery-after-surge.md), which meets the unchanged limit.
+
+## The bound on replies of a starved node
+
+The later run on 300 nodes offered half as much again, and its twelve slow nodes left 41% of the attempts without a reply (KB24). Means of their thread times in the overload, out of a quota of 50 ms/s:
+
+| Threads | ms/s |
+|---|---|
+| The event loop and the Raft log, which store 590 KB of entries a second | 22.5 (18-25) |
+| The accept thread: 865 refusals of 17.6 µs | 15.3 (12-19) |
+| Compilers and RocksDB | 4.1 |
+| Monitoring, garbage collection and others | About 4 |
+
+A healthy node got 1,680 attempts a second. The slow ones' replies and their 41% imply 1,470. Answering 90% takes 23 to 27 ms/s, and Raft leaves 27.5 of the quota, of which such a node gets about 3 less.
+So 10% is at best reached by a node that runs nothing else, not even its garbage collector or its monitoring. Stopping the compilers and RocksDB for real would add 230 refusals/s, and leave 25-35%.
+
+The refusal has no slack. On healthy nodes 82% of the accept thread's samples are in three system calls, and 11% in a decision that a starved node already skips. About 23% is the client's receive path, which only loopback charges to the node.
+Each gain of the peak makes the share worse, because the attempts are ten times the peak and a refusal's cost is the kernel's. Nothing was changed. The load balancer's agent check removes the attempts instead.
