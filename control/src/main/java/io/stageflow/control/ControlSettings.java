@@ -30,6 +30,9 @@ public final class ControlSettings {
      */
     public static final long TARGET_LATENCY_NANOS = 100_000_000;
 
+    /** The most by which idle CPU time extends that target. journal/idle-cpu.md. */
+    public static final long MAX_IDLE_CPU_ALLOWANCE_NANOS = 100_000_000;
+
     /** How often a request waits for an event loop until it is stored, at most. journal/admission-cutoff.md. */
     public static final int QUEUE_VISIT_COUNT = 10;
 

@@ -63,6 +63,11 @@ public enum Mechanism {
      */
     OVERLOAD_BATCHING,
     /**
+     * Disabled: a slightly overloaded node admits no longer queue to fill its idle CPU time. One-core nodes lose about
+     * 7% of their peak, but acknowledge sooner there. See {@code journal/idle-cpu.md}.
+     */
+    IDLE_CPU_ALLOWANCE,
+    /**
      * Disabled: memory outside the Java heap stays on small pages. That costs up to 4% of the CPU, and saves at most an
      * eighth of that memory. See {@code journal/front-end-cost.md}.
      */

@@ -12,6 +12,7 @@ import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Clock;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,7 @@ final class AdmissionWindow {
         void markProcessed() {
             release();
             controller.recordCompletion(storeNanos, clock.getNanoTime() - startNanos);
+            completionCount++;
             cohort = backlog.addRequest();
         }
 
@@ -76,6 +78,7 @@ final class AdmissionWindow {
     private final Clock clock;
     private final LoadMonitor monitor;
     private final boolean isOverloadBatchingEnabled;
+    private final boolean isIdleCpuAllowanceEnabled;
     private final AdmissionController controller = new AdmissionController();
     private final BacklogTracker backlog = new BacklogTracker();
     private final KeyShares keyShares = new KeyShares();
@@ -84,6 +87,8 @@ final class AdmissionWindow {
     private volatile AtomicInteger previousReservations = new AtomicInteger();
     private volatile double furtherKeyCost;
     private volatile int takenOverCount;
+    private final LongAdder refusalCount = new LongAdder();
+    private long completionCount;
     private long lastTickNanos;
     private long intervalStartNanos;
     private long previousDelayNanos;
@@ -92,6 +97,7 @@ final class AdmissionWindow {
         clock = environment.getEventLoop();
         monitor = environment.getLoadMonitor();
         isOverloadBatchingEnabled = environment.isEnabled(Mechanism.OVERLOAD_BATCHING);
+        isIdleCpuAllowanceEnabled = environment.isEnabled(Mechanism.IDLE_CPU_ALLOWANCE);
         intervalStartNanos = clock.getNanoTime();
         lastTickNanos = intervalStartNanos;
         Metrics metrics = environment.getMetrics();
@@ -117,7 +123,11 @@ final class AdmissionWindow {
     /** Thread-safe. */
     boolean admitPriority(double priority) {
         int keyCost = priority <= ControlSettings.EXCESS_PRIORITY ? (int) furtherKeyCost : 0;
-        return controller.admitPriority(priority, getInFlightCount() + keyCost);
+        boolean isAdmitted = controller.admitPriority(priority, getInFlightCount() + keyCost);
+        if (!isAdmitted) {
+            refusalCount.increment();
+        }
+        return isAdmitted;
     }
 
     /** Thread-safe. */
@@ -186,6 +196,10 @@ final class AdmissionWindow {
         controller.setSlowdown(LoadMonitor.computeSlowdown(monitor.getRelativeColdness()));
         controller.setCommittedCount(slotCount.get());
         controller.setAppendInterval(monitor.getAppendInterval().toNanos());
+        controller.setIdleCpuAllowance(monitor.idleCpuAllowance.getAllowanceNanos());
+        monitor.idleCpuAllowance.recordTick(
+                isIdleCpuAllowanceEnabled && controller.isOverloaded(), refusalCount.sumThenReset(), completionCount);
+        completionCount = 0;
         for (int tick = 0; tick < tickCount; tick++) {
             monitor.recordOverload(isOverloadBatchingEnabled && controller.isOverloaded());
             NodeLoad load =

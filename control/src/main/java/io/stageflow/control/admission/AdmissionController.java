@@ -69,6 +69,7 @@ public final class AdmissionController {
     private double maxNetworkNanos = MAX_NETWORK_DELAY_NANOS;
     private long appendIntervalNanos = APPEND_INTERVAL.toNanos();
     private double slowdown = 1;
+    private long idleCpuAllowanceNanos;
     private double storeSumNanos;
     private double latencySumNanos;
     private double completionCount;
@@ -132,6 +133,11 @@ public final class AdmissionController {
      */
     public void setSlowdown(double slowdown) {
         this.slowdown = slowdown;
+    }
+
+    /** Extends the target. See {@link io.stageflow.control.load.IdleCpuAllowance}. */
+    public void setIdleCpuAllowance(long allowanceNanos) {
+        idleCpuAllowanceNanos = allowanceNanos;
     }
 
     /** Sets the requests in flight whose body is complete. The others may never complete. */
@@ -200,6 +206,7 @@ public final class AdmissionController {
                 * (storeSumNanos / (completionCount + 1) - (double) queueDelayNanos - unexplainedNanos);
         double networkNanos = Math.clamp(unexplainedNanos, 0, maxNetworkNanos);
         double queueNanos = TARGET_LATENCY_NANOS * (slowdown + Math.min(1, baseCutoff) / 2)
+                + (double) idleCpuAllowanceNanos
                 + Math.min(networkNanos, 2.0 * TARGET_LATENCY_NANOS);
         // Halving the queue leaves a deferred stage all the CPU that it can use. A shorter one would leave it idle.
         return queueNanos * Math.max(0.5, 1 - DEFERRED_PRESSURE_GAIN * deferredPressure)

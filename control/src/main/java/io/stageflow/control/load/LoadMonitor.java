@@ -25,6 +25,7 @@ public final class LoadMonitor {
 
     public final StarvationDetector starvation = new StarvationDetector();
     public final IdleDetector idleness = new IdleDetector();
+    public final IdleCpuAllowance idleCpuAllowance = new IdleCpuAllowance();
 
     private final Hysteresis starvedFlag = new Hysteresis(1, STARVATION_HOLD_TICKS, STARVATION_HOLD_TICKS);
     private final Hysteresis lastingOverloadFlag = new Hysteresis(OVERLOAD_TICKS, OVERLOAD_TICKS, OVERLOAD_TICKS);
@@ -136,6 +137,7 @@ public final class LoadMonitor {
     /** Records {@link NodeLoad#cpuUtilization}, and the same with deferred work, once per {@link #CPU_SAMPLE_NANOS}. */
     public void recordCpuUtilization(double cpuUtilization, double totalUtilization) {
         this.cpuUtilization = cpuUtilization;
+        idleCpuAllowance.endSample(1 - totalUtilization);
         // Cycles lower this value, so single samples would make their interval oscillate.
         this.totalUtilization = (this.totalUtilization + totalUtilization) / 2;
     }
