@@ -121,5 +121,7 @@ The later run on 300 nodes offered half as much again, and its twelve slow nodes
 A healthy node got 1,680 attempts a second. The slow ones' replies and their 41% imply 1,470. Answering 90% takes 23 to 27 ms/s, and Raft leaves 27.5 of the quota, of which such a node gets about 3 less.
 So 10% is at best reached by a node that runs nothing else, not even its garbage collector or its monitoring. Stopping the compilers and RocksDB for real would add 230 refusals/s, and leave 25-35%.
 
+On 16 half-core nodes with a machine each, a healthy node got 2,300 attempts a second, and the slow ones left 66-75% without a reply. There the bound is clear: 90% take 37 ms/s, and Raft took 16-28 of the 50.
+
 The refusal has no slack. On healthy nodes 82% of the accept thread's samples are in three system calls, and 11% in a decision that a starved node already skips. About 23% is the client's receive path, which only loopback charges to the node.
 Each gain of the peak makes the share worse, because the attempts are ten times the peak and a refusal's cost is the kernel's. Nothing was changed. The load balancer's agent check removes the attempts instead.
