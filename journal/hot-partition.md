@@ -1,5 +1,7 @@
 # The busiest partition, and lost summaries
 
+On 300 nodes, these changes were not enough: [the members also waited for their commits](commit-priority.md).
+
 ## Problem
 
 On [300 nodes](where-the-time-goes.md#300-nodes-after-the-read-path-summaries-and-batching), 90% of the nodes had indexed the overload after 16 s, and the members of the busiest

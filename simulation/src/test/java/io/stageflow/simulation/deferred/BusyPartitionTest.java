@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A partition whose members have less spare CPU than the other nodes. See journal/hot-partition.md. */
+/** A partition whose members have less spare CPU than the other nodes. See journal/commit-priority.md. */
 class BusyPartitionTest {
     private final DeferredFixture fixture = new DeferredFixture(1, /* keepsResults= */ true, /* nodeCount= */ 7);
 
