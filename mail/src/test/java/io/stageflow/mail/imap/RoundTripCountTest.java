@@ -99,7 +99,8 @@ class RoundTripCountTest {
         fixture.requests.interceptQuery(
                 StateQuery::hasMessages, _ -> CompletableFuture.failedFuture(new UnavailableException("injected")));
 
-        assertThat(client.runCommand(command)).doesNotContain("EXISTS");
+        assertThat(client.runCommand(command).replaceFirst("\\* CAPABILITY .*\n", ""))
+                .isEmpty();
         fixture.deliverMessage("\nlime");
         assertThat(client.runCommand("NOOP")).endsWith("* 5 EXISTS\n* 4 RECENT\n");
     }

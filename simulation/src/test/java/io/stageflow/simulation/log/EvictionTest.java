@@ -525,7 +525,7 @@ class EvictionTest extends ArchiveFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 6, 15})
+    @ValueSource(ints = {0, 3, 6, 9, 12, 15})
     void replaysEvictedRecordsAfterTwoMembersAreLost(int partitionId) {
         cluster = new LogCluster(1, 7);
         store = new SimulatedBlobStore(cluster.simulation, 1);
