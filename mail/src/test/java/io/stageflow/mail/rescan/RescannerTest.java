@@ -63,6 +63,7 @@ class RescannerTest {
     private BodyReference body;
     private Instant now = Instant.EPOCH.plusSeconds(1);
     private Runnable scanAction = RescannerTest::failScan;
+    private boolean listsFallbacks = true;
     private boolean isSpam;
     private int scanCount;
 
@@ -70,7 +71,7 @@ class RescannerTest {
     @BeforeEach
     void deliverFallback(@TempDir Path directory) throws IOException {
         IndexStage indexStage = new IndexStage(directory, 16 << 20);
-        indexStage.setObserver((headerPrefix, reference) -> FallbackVerdict.isFallback(headerPrefix)
+        indexStage.setObserver((headerPrefix, reference) -> listsFallbacks && FallbackVerdict.isFallback(headerPrefix)
                 ? FallbackList.addMessageAsync(reachableList, reference)
                 : null);
         ScoreStage scoreStage = new ScoreStage(SpamModel.loadDefault(), SignatureSet.loadFiles(List.of()));
@@ -135,6 +136,25 @@ class RescannerTest {
         assertThatCode(runtime.getDeferredClient(MailGraph.INDEX_STAGE)::processBacklog)
                 .as("indexing while the list of fallbacks is unavailable")
                 .doesNotThrowAnyException();
+    }
+
+    /** A node of release b4d3e84c indexes a fallback without listing it. */
+    @Test
+    @ExpectedFailure(issue = "UF1", message = "fallbacks in Junk after the upgrade")
+    void rescansAFallbackThatWasIndexedBeforeTheUpgrade() throws IOException {
+        listsFallbacks = false;
+        scanAction = RescannerTest::failScan;
+        runtime.submitRequest(MAILBOXES, ENVELOPE, "Subject: Other\r\n\r\nwords\r\n".getBytes(UTF_8));
+        runtime.getDeferredClient(MailGraph.INDEX_STAGE).processBacklog();
+        listsFallbacks = true;
+        scanAction = () -> {};
+        runtime.getDeferredClient(MailGraph.INDEX_STAGE).processBacklog();
+        rescanner.runPass();
+
+        assertThat(readMessages(client, INBOX_ID)).isNotEmpty();
+        assertThat(readMessages(client, JUNK_ID))
+                .as("fallbacks in Junk after the upgrade")
+                .isEmpty();
     }
 
     /** Rspamd would learn from a move. */

@@ -129,6 +129,18 @@ class EncryptedArchiveTest {
         }
     }
 
+    /** A program that recognizes RAR files has their signature among its constants. */
+    @Test
+    @ExpectedFailure(issue = "CO5", message = "virus status of a program without an archive")
+    void labelsAProgramWithTheSignatureOfRarClean() throws IOException {
+        try (TestProcess _ = startClamd("AlertEncrypted yes")) {
+            assertThat(scanBytes("\177ELF\0%s is no archive\0".getBytes(UTF_8))).isEqualTo("Clean");
+            assertThat(scanBytes("\177ELF\0Rar!\032\007\0%s is no archive\0".getBytes(UTF_8)))
+                    .as("virus status of a program without an archive")
+                    .isEqualTo("Clean");
+        }
+    }
+
     /** The limit on the size of files stands for a full temporary directory. */
     @Test
     void failsIfClamdCannotWriteTheUnpackedFile() throws IOException {

@@ -11,6 +11,7 @@ import io.stageflow.core.util.SequenceSets;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
 import org.junit.jupiter.api.Test;
 
 class DeferredRunnerTest {
@@ -84,6 +85,25 @@ class DeferredRunnerTest {
     }
 
     /** The leader of a hot partition is the first node to refuse requests. */
+    @Test
+    @ExpectedFailure(issue = "AG1", message = "lowest age of the backlog after the change")
+    void backlogKeepsItsAgeAcrossAChangeOfLeader() {
+        fixture.isOverloaded = true;
+        fixture.emitOutputs(500, 20);
+        assertThat(fixture.getLeaderMetric("deferred_backlog_age_seconds")).isGreaterThan(10);
+
+        fixture.leaderId = (fixture.leaderId + 1) % 3;
+        DoubleSummaryStatistics ages = new DoubleSummaryStatistics();
+        for (int step = 0; step < 300; step++) {
+            fixture.simulation.advanceTime(Duration.ofMillis(10));
+            ages.accept(fixture.cluster.sumMetric("deferred_backlog_age_seconds"));
+        }
+        assertThat(fixture.getLeaderMetric("deferred_backlog_age_seconds")).isGreaterThan(10);
+        assertThat(ages.getMin())
+                .as("lowest age of the backlog after the change")
+                .isGreaterThan(10);
+    }
+
     @Test
     void partnersProcessTheOutputsOfALeaderThatIsOverloadedAlone() {
         fixture.emitOutputs(500, 10);
