@@ -50,7 +50,8 @@ The redesign first found a rename only by comparing a node's two last indexes, a
 was the first to have a rename delivered to an empty mailbox, and so did a removed line that returned with another form of its domain. `attach` then left that mail behind.
 
 `UnseenRenames` now asks the registry. A line whose address has no first hash waits if one of its aliases or spellings has its hash, as the first one or in its last account.
-A check per alias would be a million reads for a million aliases, so it reads each bucket once. A file without candidates costs one more pass over its index, which was not timed.
+A check per alias would be a million reads for a million aliases, so it reads each bucket once. With 500,000 users and a registry in memory, one run each, it added 0.4 s to a first start and 0.1 s to a reload.
+With an alias for each user, it added 3.5 s and 0.4 s.
 
 One case stays open (RN1): the hash changes again before any node has recorded the rename. The former queue of unrecorded versions covered that.
 

@@ -81,6 +81,20 @@ class MailboxContinuityTest {
     }
 
     @Test
+    void deliversNothingOnAJoiningNodeThatHasARenameToTheAddressOfARemovedUser() throws IOException {
+        TestNode current = startNode(formatUser(BOB, "first"), formatUser(CAROL, "other"));
+        List.of(BOB, CAROL).forEach(cluster::deliverMessage);
+        current.loadFile(formatUser(BOB, "first"));
+        TestNode joining = startNode(RENAMED_LINES);
+        joining.assertUnavailable(CAROL);
+
+        current.loadFile(RENAMED_LINES);
+        joining.assertUnavailable(CAROL);
+        current.attachMailbox(CAROL, BOB);
+        assertThat(joining.resolveMailbox(CAROL)).isEqualTo(BOB);
+    }
+
+    @Test
     void servesUsersWithAnAliasOnAJoiningNode() throws IOException {
         String[] lines = {formatUser(BOB, "first"), "alias info@a.test " + BOB, "", ""};
         startNode(lines);
