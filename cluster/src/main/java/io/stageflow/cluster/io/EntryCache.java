@@ -1,10 +1,11 @@
 package io.stageflow.cluster.io;
 
 import io.stageflow.cluster.io.KeyValueStore.Mutation;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  * touches no other entry: most of a lookup's time is processor cache misses. Not thread-safe.
  */
 final class EntryCache {
-    /** The entry, its node and slots, and the headers of two arrays. */
+    /** The entry, its slots, and the headers of two arrays. */
     private static final int ENTRY_OVERHEAD_BYTES = 96;
 
-    /** Equal to the entries with the same key. */
-    static final class Entry implements Comparable<Entry> {
+    /** Secret, so that a client cannot choose keys whose slots are adjacent. It affects no result. */
+    private static final int HASH_MULTIPLIER = new SecureRandom().nextInt() | 1;
+
+    static final class Entry {
         private final byte[] key;
         private byte @Nullable [] value;
         private boolean isReferenced;
@@ -30,34 +33,17 @@ final class EntryCache {
         byte @Nullable [] getValue() {
             return value;
         }
-
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof Entry entry && Arrays.equals(key, entry.key);
-        }
-
-        /** A polynomial hash collides on big-endian numbers: {@code {0, 31}} and {@code {1, 0}}. */
-        @Override
-        public int hashCode() {
-            CRC32C checksum = new CRC32C();
-            checksum.update(key);
-            return (int) checksum.getValue();
-        }
-
-        /** Bounds the cost of keys that a client has chosen to collide. */
-        @Override
-        public int compareTo(Entry other) {
-            return Arrays.compare(key, other.key);
-        }
     }
 
-    private final Map<Entry, Entry> entries = new HashMap<>();
+    /** A key is not cached while another with its hash is. A lookup of an uncached key then reads no entry. */
+    private final Int2ObjectMap<Entry> entriesByHash = new Int2ObjectOpenHashMap<>();
+
     private final ArrayDeque<Entry> evictionQueue = new ArrayDeque<>();
     private long sizeBytes;
 
     @Nullable
     Entry findEntry(byte[] key) {
-        Entry entry = entries.get(new Entry(key));
+        Entry entry = lookUpEntry(key);
         if (entry != null) {
             entry.isReferenced = true;
         }
@@ -68,7 +54,7 @@ final class EntryCache {
     void addEntry(byte[] key, byte @Nullable [] value) {
         Entry entry = new Entry(key);
         entry.value = value;
-        if (entries.putIfAbsent(entry, entry) == null) {
+        if (entriesByHash.putIfAbsent(computeHash(key), entry) == null) {
             evictionQueue.add(entry);
             sizeBytes += computeSizeBytes(entry);
         }
@@ -76,7 +62,7 @@ final class EntryCache {
 
     /** Ignores a key that is not cached. */
     void applyMutation(Mutation mutation) {
-        Entry entry = entries.get(new Entry(mutation.key()));
+        Entry entry = lookUpEntry(mutation.key());
         if (entry != null) {
             sizeBytes -= computeSizeBytes(entry);
             entry.value = mutation.value();
@@ -91,10 +77,22 @@ final class EntryCache {
                 entry.isReferenced = false;
                 evictionQueue.add(entry);
             } else {
-                entries.remove(entry);
+                entriesByHash.remove(computeHash(entry.key));
                 sizeBytes -= computeSizeBytes(entry);
             }
         }
+    }
+
+    private @Nullable Entry lookUpEntry(byte[] key) {
+        Entry entry = entriesByHash.get(computeHash(key));
+        return entry != null && Arrays.equals(entry.key, key) ? entry : null;
+    }
+
+    /** A polynomial hash collides on big-endian numbers: {@code {0, 31}} and {@code {1, 0}}. */
+    private static int computeHash(byte[] key) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(key);
+        return (int) checksum.getValue() * HASH_MULTIPLIER;
     }
 
     private static long computeSizeBytes(Entry entry) {

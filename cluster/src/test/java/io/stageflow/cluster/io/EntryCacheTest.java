@@ -36,6 +36,25 @@ class EntryCacheTest {
         assertThat(cache.findEntry(createKey(0))).isNull();
     }
 
+    @Test
+    void keepsOnlyTheFirstOfTwoKeysWithOneChecksum() {
+        byte[] firstKey = new byte[5];
+        // The generator polynomial of CRC-32C, with its bits in the order of the input.
+        byte[] secondKey = {(byte) 0xF1, 0x76, (byte) 0xEC, 0x05, 0x01};
+        cache.addEntry(firstKey, new byte[] {1});
+        cache.addEntry(secondKey, new byte[] {2});
+        cache.applyMutation(new Mutation(secondKey, new byte[] {3}));
+        assertThat(cache.findEntry(secondKey)).isNull();
+        assertThat(cache.findEntry(firstKey))
+                .extracting(EntryCache.Entry::getValue)
+                .isEqualTo(new byte[] {1});
+
+        cache.evictEntries(0);
+        cache.addEntry(secondKey, null);
+        assertThat(cache.findEntry(firstKey)).isNull();
+        assertThat(cache.findEntry(secondKey)).isNotNull();
+    }
+
     private static byte[] createKey(int number) {
         return new byte[] {(byte) number};
     }
