@@ -17,6 +17,7 @@ import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.control.peer.Resource;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
@@ -55,7 +56,7 @@ final class HopChannel {
     private final Membership membership;
     private final RaftGroups groups;
     private final Map<Long, SentRequest> incompleteRequests = new HashMap<>();
-    private final Map<Integer, Integer> heldBytesByPartitionId = new HashMap<>();
+    private final Int2IntOpenHashMap heldBytesByPartitionId = new Int2IntOpenHashMap();
     private long heldBytes;
     private long nextRequestId;
     private long sentRequestCount;
@@ -178,8 +179,7 @@ final class HopChannel {
         long maxBytes = MemoryShare.FORWARDED_DELIVERIES.getBytes(environment);
         long usedBytes = Math.max(
                 heldBytes,
-                (long) PARTITION_BUDGET_DIVISOR
-                        * heldBytesByPartitionId.getOrDefault(receivedBatch.getPartitionId(), 0));
+                (long) PARTITION_BUDGET_DIVISOR * heldBytesByPartitionId.get(receivedBatch.getPartitionId()));
         if (usedBytes > maxBytes
                 || Integer.compareUnsigned(
                                 receivedBatch.getPartitionId(),
@@ -210,7 +210,7 @@ final class HopChannel {
 
     private void addHeldBytes(int partitionId, int deltaBytes) {
         heldBytes += deltaBytes;
-        heldBytesByPartitionId.merge(partitionId, deltaBytes, Integer::sum);
+        heldBytesByPartitionId.addTo(partitionId, deltaBytes);
     }
 
     private final class SentRequest {

@@ -4,8 +4,9 @@ import io.stageflow.cluster.membership.proto.CopysetRecord;
 import io.stageflow.cluster.membership.proto.MapRecord;
 import io.stageflow.cluster.membership.proto.NodeRecord;
 import io.stageflow.cluster.membership.proto.RevocationRecord;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,7 +48,7 @@ public final class MapCodec {
     }
 
     public static ClusterMap decodeMap(MapRecord record) {
-        Map<Integer, NodeInfo> nodes = new LinkedHashMap<>();
+        Int2ObjectMap<NodeInfo> nodes = new Int2ObjectLinkedOpenHashMap<>(record.getNodesCount());
         for (NodeRecord node : record.getNodesList()) {
             nodes.put(
                     node.getNodeId(),

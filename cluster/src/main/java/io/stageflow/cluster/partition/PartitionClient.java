@@ -27,8 +27,9 @@ import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.graph.StageFailureException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,7 +62,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
     private final int nodeId;
 
     /** Owned by the event loop, and shared by the clients of all stages. */
-    private final Map<Integer, CommandIds> commandIdsByPartition;
+    private final Int2ObjectMap<CommandIds> commandIdsByPartition;
 
     /** A partition gets consecutive ids, so it can delete the results of finished commands without a scan. */
     private static final class CommandIds {
@@ -80,7 +81,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
             Graph<?> graph) {
         this.stageName = graph.keyedVertices().getFirst().name();
         this.laterStageNamesByVertex = LaterStages.computeLaterStageNames(graph);
-        this.commandIdsByPartition = new HashMap<>();
+        this.commandIdsByPartition = new Int2ObjectOpenHashMap<>();
         this.stateMachine = stateMachine;
         this.eventLoop = environment.getEventLoop();
         this.nodeId = environment.getNodeId();

@@ -11,6 +11,10 @@ import io.stageflow.cluster.rpc.proto.RpcHeader;
 import io.stageflow.control.retry.RetryBudget;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,8 +81,8 @@ public final class Rpc implements Transport.Receiver {
 
     private final NodeEnvironment environment;
     private final EventLoop eventLoop;
-    private final Map<Integer, Registration<?, ?>> registrations = new HashMap<>();
-    private final Map<Long, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
+    private final Int2ObjectMap<Registration<?, ?>> registrations = new Int2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<PendingCall<?>> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
     private final List<IntConsumer> disconnectListeners = new ArrayList<>();
     private final RetryBudget retryBudget = new RetryBudget();
 
@@ -216,9 +220,9 @@ public final class Rpc implements Transport.Receiver {
     @Override
     public void onDisconnect(int nodeId) {
         environment.getLoadMonitor().idleness.recordActivity();
-        pendingCalls.entrySet().stream()
+        pendingCalls.long2ObjectEntrySet().stream()
                 .filter(entry -> entry.getValue().nodeId() == nodeId)
-                .map(Map.Entry::getKey)
+                .map(Long2ObjectMap.Entry::getLongKey)
                 .toList()
                 .forEach(requestId -> failCall(requestId, "the connection was closed"));
         disconnectListeners.forEach(listener -> listener.accept(nodeId));

@@ -13,16 +13,22 @@ final class RpcHeaderCodec {
     private RpcHeaderCodec() {}
 
     static byte[] encodeHeader(int methodId, long requestId, MessageLite message) {
-        RpcHeader ids = RpcHeader.newBuilder()
-                .setMethodId(methodId)
-                .setRequestId(requestId)
-                .build();
-        byte[] header = new byte
-                [ids.getSerializedSize()
-                        + CodedOutputStream.computeMessageSize(RpcHeader.MESSAGE_FIELD_NUMBER, message)];
+        // As in the generated code, a field of 0 is omitted.
+        int idsSizeBytes =
+                (methodId == 0 ? 0 : CodedOutputStream.computeUInt32Size(RpcHeader.METHOD_ID_FIELD_NUMBER, methodId))
+                        + (requestId == 0
+                                ? 0
+                                : CodedOutputStream.computeFixed64Size(RpcHeader.REQUEST_ID_FIELD_NUMBER, requestId));
+        byte[] header =
+                new byte[idsSizeBytes + CodedOutputStream.computeMessageSize(RpcHeader.MESSAGE_FIELD_NUMBER, message)];
         CodedOutputStream output = CodedOutputStream.newInstance(header);
         try {
-            ids.writeTo(output);
+            if (methodId != 0) {
+                output.writeUInt32(RpcHeader.METHOD_ID_FIELD_NUMBER, methodId);
+            }
+            if (requestId != 0) {
+                output.writeFixed64(RpcHeader.REQUEST_ID_FIELD_NUMBER, requestId);
+            }
             output.writeMessage(RpcHeader.MESSAGE_FIELD_NUMBER, message);
         } catch (IOException impossible) {
             throw new AssertionError(impossible);

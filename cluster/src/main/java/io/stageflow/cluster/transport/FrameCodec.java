@@ -97,6 +97,10 @@ final class FrameCodec {
     }
 
     private boolean readInteger(ByteBuf source) {
+        if (currentIntegerByteCount == 0 && source.isReadable(Integer.BYTES)) {
+            currentInteger = source.readInt();
+            return true;
+        }
         while (source.isReadable()) {
             currentInteger = (currentInteger << Byte.SIZE) | source.readUnsignedByte();
             if (++currentIntegerByteCount == Integer.BYTES) {

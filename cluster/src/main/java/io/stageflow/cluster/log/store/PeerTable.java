@@ -1,10 +1,10 @@
 package io.stageflow.cluster.log.store;
 
 import io.stageflow.cluster.log.proto.Exclusion;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -39,7 +39,7 @@ public final class PeerTable {
         public long readProgressNanos;
     }
 
-    private final Map<Integer, Peer> peers = new HashMap<>();
+    private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
 
     public Peer getPeer(int nodeId) {
         return peers.computeIfAbsent(nodeId, _ -> new Peer());

@@ -8,11 +8,12 @@ import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -110,7 +111,7 @@ public final class RequestRouter {
     private final EventLoop eventLoop;
     private final NodeReachability reachability;
     private final WitnessChecks witnessChecks;
-    private final Map<Integer, Route> routes = new HashMap<>();
+    private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
     private final Set<Route> activeRoutes = new LinkedHashSet<>();
     private final Set<Integer> lookupNodeIds = new HashSet<>();
     private long retryCount;
@@ -224,14 +225,15 @@ public final class RequestRouter {
     public void onTick() {
         activeRoutes.removeIf(route -> route.pendingRequests.isEmpty());
         reachability.onTick();
-        if (activeRoutes.isEmpty()) {
+
+        List<Route> dueRoutes = new ArrayList<>(activeRoutes);
+        dueRoutes.removeIf(route -> !isLookupDue(route));
+        if (dueRoutes.isEmpty()) {
             return;
         }
+        dueRoutes.sort(Comparator.comparingLong(route -> route.lastLookupNanos));
         Map<Integer, List<Route>> routesByNodeId = new LinkedHashMap<>();
-        for (Route route : activeRoutes.stream()
-                .filter(this::isLookupDue)
-                .sorted(Comparator.comparingLong(route -> route.lastLookupNanos))
-                .toList()) {
+        for (Route route : dueRoutes) {
             reachability.probeNode(route.pendingRequests.getFirst().receiverId);
             for (int nodeId : context.getCopysetNodeIds(route.groupId)) {
                 if (nodeId != route.targetId && !lookupNodeIds.contains(nodeId) && getExcessLatencyNanos(nodeId) == 0) {
