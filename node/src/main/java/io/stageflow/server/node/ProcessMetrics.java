@@ -9,10 +9,14 @@ import io.stageflow.server.tls.NodeCredentials;
 import java.io.File;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** The metrics of the process and its machine. Owned by the event loop. */
 final class ProcessMetrics {
+
+    private static final OperatingSystemMXBean SYSTEM_BEAN =
+            (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
 
     private final NodeEnvironment environment;
 
@@ -21,13 +25,13 @@ final class ProcessMetrics {
     }
 
     static double getCpuSeconds() {
-        return (double) ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime()
-                / 1e9;
+        return (double) SYSTEM_BEAN.getProcessCpuTime() / 1e9;
     }
 
     void registerMetrics(NodeSettings settings) {
         Metrics metrics = environment.getMetrics();
         Runtime runtime = Runtime.getRuntime();
+        List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
         File dataDirectory = settings.dataDirectory().toFile();
         metrics.registerGauge(
                 "node_build",
@@ -39,7 +43,7 @@ final class ProcessMetrics {
         metrics.registerCounter(
                 "process_gc_seconds",
                 "Time in garbage collection",
-                () -> ManagementFactory.getGarbageCollectorMXBeans().stream()
+                () -> collectors.stream()
                                 .mapToDouble(GarbageCollectorMXBean::getCollectionTime)
                                 .sum()
                         / 1e3);

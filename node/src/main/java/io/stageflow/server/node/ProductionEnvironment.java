@@ -27,6 +27,7 @@ import io.stageflow.core.scheduler.TieredExecutor;
 import io.stageflow.server.tls.NodeCredentials;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -39,6 +40,7 @@ import org.slf4j.LoggerFactory;
 /** A node's real clock, threads, sockets and disk. */
 final class ProductionEnvironment implements NodeEnvironment {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProductionEnvironment.class);
+    private static final ThreadMXBean THREAD_BEAN = ManagementFactory.getThreadMXBean();
     static final String STORE_DIRECTORY_NAME = "state";
 
     /** A smaller node serves its peers' sockets on the event loop, which saves two thread hand-offs per frame. */
@@ -167,7 +169,7 @@ final class ProductionEnvironment implements NodeEnvironment {
 
     @Override
     public long getThreadCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return THREAD_BEAN.getCurrentThreadCpuTime();
     }
 
     @Override
