@@ -87,7 +87,12 @@ final class StageBatch<I, O> {
 
     /** Whether an unreported result is {@link StageResult.Unavailable}. */
     boolean hasUnavailableResult() {
-        return results.stream().anyMatch(StageResult.Unavailable.class::isInstance);
+        for (StageResult<O> result : results) {
+            if (result instanceof StageResult.Unavailable) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Passes the results so far to their callbacks. */

@@ -220,12 +220,13 @@ public final class StageRunner<I, O> {
                 }
                 startBatch(new StageBatch<>(stage, items), batchSize);
             }
-            earlyItemCount = runningBatches.size() <= slotCount
-                    ? 0
-                    : runningBatches.keySet().stream()
-                            .skip(slotCount)
-                            .mapToInt(StageBatch::getItemCount)
-                            .sum();
+            earlyItemCount = 0;
+            int batchIndex = 0;
+            for (StageBatch<I, O> batch : runningBatches.keySet()) {
+                if (batchIndex++ >= slotCount) {
+                    earlyItemCount += batch.getItemCount();
+                }
+            }
             if (!queue.isEmpty()) {
                 executors.eventLoop().suspendCycles();
             }

@@ -20,8 +20,10 @@ public final class SequenceSets {
     }
 
     public static long countSequences(SequenceSet set) {
-        return set.listRanges().stream()
-                .mapToLong(range -> range.end() - range.start())
-                .sum();
+        long count = 0;
+        for (SequenceSet.Range range : set.listRanges()) {
+            count += range.end() - range.start();
+        }
+        return count;
     }
 }

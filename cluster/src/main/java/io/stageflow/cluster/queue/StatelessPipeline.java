@@ -68,7 +68,12 @@ public final class StatelessPipeline {
     }
 
     public boolean isAvailable() {
-        return queues.stream().allMatch(queue -> queue.getConsumers().hasAvailableConsumer());
+        for (var queue : queues) {
+            if (!queue.getConsumers().hasAvailableConsumer()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public long getBlockingNanos() {
@@ -87,9 +92,11 @@ public final class StatelessPipeline {
 
     /** Returns how long a new item would wait in the queues of this node's stages. */
     public long getQueueDelayNanos() {
-        return queues.stream()
-                .mapToLong(queue -> queue.getLocalConsumer().getQueueDelayNanos())
-                .sum();
+        long delayNanos = 0;
+        for (var queue : queues) {
+            delayNanos += queue.getLocalConsumer().getQueueDelayNanos();
+        }
+        return delayNanos;
     }
 
     public List<ConsumerReport> createReports() {

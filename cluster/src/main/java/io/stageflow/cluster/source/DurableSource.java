@@ -27,6 +27,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -335,9 +336,7 @@ public final class DurableSource {
 
         private CompletableFuture<String> commitRequest(
                 List<String> keys, I input, StoredRequest.Builder stored, Runnable onApplied) {
-            List<String> distinctKeys = keys.size() == 1
-                    ? List.copyOf(keys)
-                    : keys.stream().distinct().toList();
+            List<String> distinctKeys = List.copyOf(keys.size() == 1 ? keys : new LinkedHashSet<>(keys));
             byte[] encodedInput = vertex.codec().encode(input);
             checkLimits(distinctKeys, encodedInput);
             GraphRequest request = new GraphRequest(

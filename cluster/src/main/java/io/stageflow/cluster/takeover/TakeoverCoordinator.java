@@ -115,9 +115,11 @@ public final class TakeoverCoordinator implements DurableSource.Takeovers {
 
     @Override
     public int countRunningRecords() {
-        return watches.values().stream()
-                .mapToInt(watch -> watch.takeover.getProcessingCount())
-                .sum();
+        int count = 0;
+        for (var watch : watches.values()) {
+            count += watch.takeover.getProcessingCount();
+        }
+        return count;
     }
 
     @Override

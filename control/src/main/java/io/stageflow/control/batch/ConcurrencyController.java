@@ -1,6 +1,7 @@
 package io.stageflow.control.batch;
 
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 
 /**
  * Finds how many batches of a stage should run at once.
@@ -102,11 +103,14 @@ public final class ConcurrencyController {
     private double computeTypicalNanos() {
         Arrays.sort(roundServiceNanos, 0, roundSize);
         long medianNanos = roundServiceNanos[roundSize / 2];
-        return Math.exp(Arrays.stream(roundServiceNanos, 0, roundSize)
-                .filter(nanos -> nanos <= OUTLIER_RATIO * medianNanos && medianNanos <= OUTLIER_RATIO * nanos)
-                .mapToDouble(Math::log)
-                .average()
-                .orElseThrow());
+        DoubleSummaryStatistics logarithms = new DoubleSummaryStatistics();
+        for (int index = 0; index < roundSize; index++) {
+            long nanos = roundServiceNanos[index];
+            if (nanos <= OUTLIER_RATIO * medianNanos && medianNanos <= OUTLIER_RATIO * nanos) {
+                logarithms.accept(Math.log((double) nanos));
+            }
+        }
+        return Math.exp(logarithms.getAverage());
     }
 
     /** Takes the service time of the slow {@code round} as the unloaded one if concurrency is not its cause. */

@@ -38,11 +38,15 @@ public final class BacklogTracker {
             closedCohorts.add(openCohort);
             openCohort = new Cohort();
         }
-        long waitingCount = closedCohorts.reversed().stream()
-                .takeWhile(cohort -> 4 * cohort.deliveredCount < cohort.requestCount)
-                // Admitting less has not drained an older cohort, so it waits for unavailable partitions.
-                .takeWhile(cohort -> nowNanos - cohort.endNanos < 2 * MAX_BACKLOG_AGE_NANOS)
-                .count();
+        int waitingCount = 0;
+        for (Cohort cohort : closedCohorts.reversed()) {
+            // Admitting less has not drained an older cohort, so it waits for unavailable partitions.
+            if (4 * cohort.deliveredCount >= cohort.requestCount
+                    || nowNanos - cohort.endNanos >= 2 * MAX_BACKLOG_AGE_NANOS) {
+                break;
+            }
+            waitingCount++;
+        }
         while (closedCohorts.size() > waitingCount) {
             closedCohorts.remove();
         }

@@ -242,9 +242,11 @@ sealed class CommandReader permits ManageSieveReader {
 
     /** Skips the literals that the client sends without waiting, so that their content never runs as a command. */
     void skipRemainder() throws IOException {
-        for (Matcher literal = LITERAL.matcher(line);
-                literal.find() && !isLiteralSynchronizing();
-                literal = LITERAL.matcher(line)) {
+        while (!isLiteralSynchronizing()) {
+            Matcher literal = LITERAL.matcher(line);
+            if (!literal.find()) {
+                return;
+            }
             for (long length = Long.parseLong(literal.group(1)); length > 0; ) {
                 length -= connection.readBytes(length).remaining();
             }

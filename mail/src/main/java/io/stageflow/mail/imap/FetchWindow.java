@@ -83,8 +83,10 @@ final class FetchWindow {
         if (window.isEmpty()) {
             window = List.of(contents.element());
         }
-        long windowBytes =
-                window.stream().mapToLong(MessageContent::estimateBufferBytes).sum();
+        long windowBytes = 0;
+        for (MessageContent content : window) {
+            windowBytes += content.estimateBufferBytes();
+        }
         remainingCount = window.size();
         boolean isLast = remainingCount == contents.size() && nextBatch == null;
         // What was read ahead must fit the next window.
@@ -102,8 +104,11 @@ final class FetchWindow {
     private List<MessageContent> selectContents(int startIndex, long maxBytes) {
         List<MessageContent> selected = new ArrayList<>();
         long sizeBytes = 0;
-        for (var iterator = contents.stream().skip(startIndex).iterator(); iterator.hasNext(); ) {
-            MessageContent content = iterator.next();
+        int index = 0;
+        for (MessageContent content : contents) {
+            if (index++ < startIndex) {
+                continue;
+            }
             sizeBytes += content.estimateBufferBytes();
             if (sizeBytes > maxBytes) {
                 break;

@@ -2,12 +2,13 @@ package io.stageflow.mail.imap;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.mail.registry.AccountRegistry;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.stream.IntStream;
 
 /**
  * Keeps hashes of each account's known clients in the replicated registry, so that they are known on every node and
@@ -66,25 +67,26 @@ public final class KnownClientStore implements LoginThrottle.KnownClients {
      * or each login of two alternating devices would be a replicated write.
      */
     private static ByteString addHash(ByteString hashes, long combinedKey) {
-        if (streamHashes(hashes)
-                .limit(LoginLimits.MAX_KNOWN_CLIENT_COUNT / 2)
-                .anyMatch(hash -> hash == Long.hashCode(combinedKey))) {
+        IntList hashList = decodeHashes(hashes);
+        int index = hashList.indexOf(Long.hashCode(combinedKey));
+        if (index >= 0 && index < LoginLimits.MAX_KNOWN_CLIENT_COUNT / 2) {
             return hashes;
         }
-        ByteBuffer buffer = ByteBuffer.allocate(LoginLimits.MAX_KNOWN_CLIENT_COUNT * Integer.BYTES);
-        IntStream.concat(IntStream.of(Long.hashCode(combinedKey)), streamHashes(hashes))
-                .distinct()
-                .limit(LoginLimits.MAX_KNOWN_CLIENT_COUNT)
-                .forEach(buffer::putInt);
-        return ByteString.copyFrom(buffer.flip());
+        hashList.rem(Long.hashCode(combinedKey));
+        hashList.add(0, Long.hashCode(combinedKey));
+        int count = Math.min(hashList.size(), LoginLimits.MAX_KNOWN_CLIENT_COUNT);
+        ByteBuffer buffer = ByteBuffer.allocate(count * Integer.BYTES);
+        buffer.asIntBuffer().put(hashList.toIntArray(), 0, count);
+        return ByteString.copyFrom(buffer);
     }
 
     private static boolean containsHash(ByteString hashes, long combinedKey) {
-        return streamHashes(hashes).anyMatch(hash -> hash == Long.hashCode(combinedKey));
+        return decodeHashes(hashes).contains(Long.hashCode(combinedKey));
     }
 
-    private static IntStream streamHashes(ByteString hashes) {
-        ByteBuffer buffer = ByteBuffer.wrap(hashes.toByteArray());
-        return IntStream.range(0, hashes.size() / Integer.BYTES).map(index -> buffer.getInt(index * Integer.BYTES));
+    private static IntList decodeHashes(ByteString hashes) {
+        int[] values = new int[hashes.size() / Integer.BYTES];
+        ByteBuffer.wrap(hashes.toByteArray()).asIntBuffer().get(values);
+        return IntArrayList.wrap(values);
     }
 }

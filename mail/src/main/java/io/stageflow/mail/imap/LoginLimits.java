@@ -3,6 +3,8 @@ package io.stageflow.mail.imap;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.time.Duration;
 import java.util.stream.LongStream;
 
@@ -53,7 +55,7 @@ final class LoginLimits {
     }
 
     LongStream listKnownClients(long accountKey) {
-        return LongStream.of(knownClientsByAccount.getOrDefault(accountKey, new long[0]));
+        return LongStream.of(getKnownClients(accountKey));
     }
 
     /**
@@ -82,19 +84,22 @@ final class LoginLimits {
     }
 
     void addKnownClient(long accountKey, long clientKey) {
-        knownClientsByAccount.putAndMoveToLast(
-                accountKey,
-                LongStream.concat(LongStream.of(clientKey), listKnownClients(accountKey))
-                        .distinct()
-                        .limit(MAX_KNOWN_CLIENT_COUNT)
-                        .toArray());
+        LongArrayList clientKeys = new LongArrayList(getKnownClients(accountKey));
+        clientKeys.rem(clientKey);
+        clientKeys.add(0, clientKey);
+        clientKeys.size(Math.min(clientKeys.size(), MAX_KNOWN_CLIENT_COUNT));
+        knownClientsByAccount.putAndMoveToLast(accountKey, clientKeys.toLongArray());
         if (knownClientsByAccount.size() > MAX_KEY_COUNT) {
             knownClientsByAccount.removeFirst();
         }
     }
 
     private boolean isKnownClient(long accountKey, long clientKey) {
-        return listKnownClients(accountKey).anyMatch(knownKey -> knownKey == clientKey);
+        return LongArrayList.wrap(getKnownClients(accountKey)).contains(clientKey);
+    }
+
+    private long[] getKnownClients(long accountKey) {
+        return knownClientsByAccount.getOrDefault(accountKey, LongArrays.EMPTY_ARRAY);
     }
 
     static long combineKeys(long accountKey, long clientKey) {

@@ -23,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A session's view of its selected folder: the messages that the client has been told about. */
@@ -493,12 +492,11 @@ final class SelectedFolder {
     private void announceKeywords(FolderState folder) throws IOException {
         if (!folder.getKeywordsList().equals(announcedKeywords)) {
             announcedKeywords = folder.getKeywordsList();
-            String flags = String.join(
-                    " ",
-                    Stream.concat(
-                                    Stream.of(SystemFlag.values()).map(flag -> flag.imapName),
-                                    folder.getKeywordsList().stream())
-                            .toList());
+            StringJoiner flags = new StringJoiner(" ");
+            for (SystemFlag flag : SystemFlag.values()) {
+                flags.add(flag.imapName);
+            }
+            announcedKeywords.forEach(flags::add);
             connection.writeLine("* FLAGS (" + flags + ")");
             connection.writeLine("* OK [PERMANENTFLAGS (" + (isReadOnly ? "" : flags + " \\*") + ")] Flags");
         }

@@ -8,6 +8,7 @@ import io.stageflow.mail.proto.FolderOpening;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxReply;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -25,7 +26,7 @@ record StatusCommand(
         if (items.contains("HIGHESTMODSEQ")) {
             modSequences.enableCondstore();
         }
-        return items.stream().distinct().toList();
+        return List.copyOf(new LinkedHashSet<>(items));
     }
 
     void writeStatus(String name, List<String> items) throws IOException {

@@ -116,12 +116,11 @@ final class UidView {
         long last = isUidSet && messageCount > 0 ? findUid(messageCount) - uidBase : messageCount;
         SequenceSet selected = new SequenceSet();
         for (String element : text.split(",", -1)) {
-            long[] bounds = Stream.of(element.split(":", 2))
-                    .mapToLong(bound -> bound.equals("*") ? last : parsePositive(bound))
-                    .sorted()
-                    .toArray();
-            long low = bounds[0];
-            long high = bounds[bounds.length - 1];
+            int colonIndex = element.indexOf(':');
+            long start = parseBound(colonIndex < 0 ? element : element.substring(0, colonIndex), last);
+            long end = colonIndex < 0 ? start : parseBound(element.substring(colonIndex + 1), last);
+            long low = Math.min(start, end);
+            long high = Math.max(start, end);
             if (isUidSet) {
                 selected.addRange(uidBase + low, uidBase + high + 1);
             } else if (isStrict && (low == 0 || high > messageCount)) {
@@ -164,6 +163,10 @@ final class UidView {
             run = loadRun(findRangeIndex(number, firstNumbers));
         }
         return run.firstUid() + number - run.firstNumber();
+    }
+
+    private static long parseBound(String bound, long last) {
+        return bound.equals("*") ? last : parsePositive(bound);
     }
 
     private static long parsePositive(String text) {

@@ -91,9 +91,15 @@ public final class Folders {
     }
 
     public static Optional<FolderEntry> findFolder(FolderCatalog catalog, String name) {
-        return listFolders(catalog).stream()
-                .filter(folder -> folder.getName().equals(name))
-                .findFirst();
+        if (name.equals(INBOX.getName()) || name.equals(JUNK.getName())) {
+            return Optional.of(name.equals(INBOX.getName()) ? INBOX : JUNK);
+        }
+        for (FolderEntry folder : catalog.getFoldersList()) {
+            if (folder.getName().equals(name)) {
+                return Optional.of(folder);
+            }
+        }
+        return Optional.empty();
     }
 
     public static List<String> listSubscriptions(FolderCatalog catalog) {

@@ -386,9 +386,12 @@ public final class ReplicaSelector {
     }
 
     private CompletableFuture<Packet<ReadResponse>> requestRecords(Destination destination, List<Read> reads) {
-        List<RecordLocation> locations =
-                reads.stream().map(read -> read.location).toList();
-        List<Integer> prefixSizes = reads.stream().map(read -> read.prefixBytes).toList();
+        List<RecordLocation> locations = new ArrayList<>(reads.size());
+        List<Integer> prefixSizes = new ArrayList<>(reads.size());
+        for (Read read : reads) {
+            locations.add(read.location);
+            prefixSizes.add(read.prefixBytes);
+        }
         if (destination.nodeId() == context.getNodeId()) {
             localCount += locations.size();
             return context.readLocalRecords(locations, prefixSizes, destination.priority());

@@ -16,6 +16,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * Passes received releases on in bounded steps, one step at a time, so that they cannot fill the log's write thread.
@@ -93,22 +93,31 @@ final class ReleaseQueue {
 
     private void runStep() {
         // Their senders have timed out, and will repeat them.
-        queuedRecords.entrySet().stream()
-                .takeWhile(
-                        entry -> context.getNanoTime() - entry.getValue().arrivalNanos() > LogMethods.TIMEOUT.toNanos())
-                .map(Map.Entry::getKey)
-                .toList()
-                .forEach(location -> removeRecord(location).result().complete(false));
+        List<RecordLocation> expiredLocations = new ArrayList<>();
+        for (var entry : queuedRecords.entrySet()) {
+            if (context.getNanoTime() - entry.getValue().arrivalNanos() <= LogMethods.TIMEOUT.toNanos()) {
+                break;
+            }
+            expiredLocations.add(entry.getKey());
+        }
+        expiredLocations.forEach(location -> removeRecord(location).result().complete(false));
         isRunning = !queuedRecords.isEmpty();
         if (!isRunning) {
             return;
         }
-        List<RecordLocation> locations =
-                queuedRecords.keySet().stream().limit(MAX_STEP_RECORD_COUNT).toList();
+        List<RecordLocation> locations = new ArrayList<>();
+        Set<RecordLocation> awaitedLocations = new HashSet<>();
+        for (RecordLocation location : queuedRecords.keySet()) {
+            if (locations.size() == MAX_STEP_RECORD_COUNT) {
+                break;
+            }
+            locations.add(location);
+            if (context.unreadableSources().mayHoldRecord(context.getMap(), location)) {
+                awaitedLocations.add(location);
+            }
+        }
         Set<Integer> repairedCopysetIds = Set.copyOf(context.peers().getPeer(context.getNodeId()).repairedCopysetIds);
-        Set<RecordLocation> awaitedLocations = locations.stream()
-                .filter(location -> context.unreadableSources().mayHoldRecord(context.getMap(), location))
-                .collect(Collectors.toSet());
+
         Futures.handleResult(
                 context.environment(),
                 context.store().queryIndex(Priority.REPAIR, index -> findBatches(index, locations)),

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -218,11 +219,12 @@ public final class StreamScanner implements StreamRecovery {
     }
 
     private List<Integer> listHolders(KnownStream stream) {
-        return stream.copysetIds.stream()
-                .flatMap(copysetId -> listMembers(copysetId).stream())
-                .distinct()
-                .sorted()
-                .toList();
+        Set<Integer> nodeIds = new TreeSet<>();
+        for (int copysetId : stream.copysetIds) {
+            nodeIds.addAll(context.getMap().copysets().get(copysetId).nodeIds());
+        }
+        nodeIds.removeIf(context::isLost);
+        return List.copyOf(nodeIds);
     }
 
     /** Any pair contains one of two fenced members, provided that both have caught up (I11). */

@@ -16,6 +16,7 @@ import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.Priority;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -52,14 +53,14 @@ public record LogContext(
                 .build();
         return store.reader
                 .readRecords(locations, priority)
-                .thenCompose(results -> truncateRecords(
-                        locations,
-                        IntStream.range(0, results.size())
-                                .mapToObj(index -> explainAbsence(locations.get(index), results.get(index))
-                                        .toAttachment())
-                                .toList(),
-                        prefixSizes,
-                        priority))
+                .thenCompose(results -> {
+                    List<byte[]> records = new ArrayList<>(results.size());
+                    for (int index = 0; index < results.size(); index++) {
+                        records.add(explainAbsence(locations.get(index), results.get(index))
+                                .toAttachment());
+                    }
+                    return truncateRecords(locations, records, prefixSizes, priority);
+                })
                 .thenApply(records -> new Packet<>(response, records));
     }
 
@@ -74,8 +75,11 @@ public record LogContext(
 
     private CompletableFuture<List<byte[]>> truncateRecords(
             List<RecordLocation> locations, List<byte[]> records, List<Integer> prefixSizes, Priority priority) {
-        if (IntStream.range(0, prefixSizes.size())
-                .allMatch(index -> records.get(index).length <= prefixSizes.get(index))) {
+        boolean exceedsPrefix = false;
+        for (int index = 0; index < prefixSizes.size() && !exceedsPrefix; index++) {
+            exceedsPrefix = records.get(index).length > prefixSizes.get(index);
+        }
+        if (!exceedsPrefix) {
             return CompletableFuture.completedFuture(records);
         }
         return store.readExecutor.submit(

@@ -1,5 +1,6 @@
 package io.stageflow.cluster.log.store;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.MessageId;
@@ -104,9 +105,10 @@ public final class LogReplica {
                     "this node is full, or has not caught up in copysetId=" + location.copysetId());
         }
         // A takeover would take a batch on both members for durable, although this node's next process may lack it.
-        if (location.listNodeIds(context.getMap()).stream()
-                .anyMatch(nodeId -> context.exclusions().isExcluded(location.copysetId(), nodeId))) {
-            throw new UnavailableException("this node excludes the other member of location=" + location);
+        for (int nodeId : location.listNodeIds(context.getMap())) {
+            if (context.exclusions().isExcluded(location.copysetId(), nodeId)) {
+                throw new UnavailableException("this node excludes the other member of location=" + location);
+            }
         }
         CompletableFuture<Void> streamStored = stream == null
                 ? CompletableFuture.completedFuture(null)
@@ -125,9 +127,10 @@ public final class LogReplica {
     }
 
     private CompletableFuture<Packet<ReadResponse>> readRecords(ReadRequest request) {
-        List<RecordLocation> locations = request.getLocationsList().stream()
-                .map(location -> RecordLocation.decode(location.toByteArray()))
-                .toList();
+        List<RecordLocation> locations = new ArrayList<>(request.getLocationsCount());
+        for (ByteString location : request.getLocationsList()) {
+            locations.add(RecordLocation.decode(location.toByteArray()));
+        }
         return context.readLocalRecords(
                 locations, request.getPrefixSizesList(), Priority.valueOf(request.getPriority()));
     }

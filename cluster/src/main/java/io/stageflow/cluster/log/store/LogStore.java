@@ -261,8 +261,7 @@ public final class LogStore {
     private CompletableFuture<Void> appendEntry(SegmentFiles.Entry entry) {
         PendingEntry pending = new PendingEntry(
                 entry,
-                entry.records().stream().mapToInt(record -> record.length).sum()
-                        + entry.header().getReleases().getSerializedSize(),
+                entry.sumRecordBytes() + entry.header().getReleases().getSerializedSize(),
                 environment.getEventLoop().getNanoTime(),
                 new CompletableFuture<>());
         pendingEntries.add(pending);
@@ -297,7 +296,9 @@ public final class LogStore {
             environment.getEventLoop().suspendCycles();
         }
         long groupSizeBytes = startBytes - pendingBytes;
-        group.forEach(pending -> pending.entry().records().forEach(record -> writtenBytes += record.length));
+        for (PendingEntry pending : group) {
+            writtenBytes += pending.entry().sumRecordBytes();
+        }
         syncCount++;
         Futures.handleResult(
                 environment,
@@ -322,8 +323,11 @@ public final class LogStore {
     private long writeGroup(List<PendingEntry> group) throws IOException {
 
         IndexUpdate update = new IndexUpdate(index);
-        long endPosition =
-                segments.appendEntries(group.stream().map(PendingEntry::entry).toList(), update::addEntry);
+        List<SegmentFiles.Entry> entries = new ArrayList<>(group.size());
+        for (PendingEntry pending : group) {
+            entries.add(pending.entry());
+        }
+        long endPosition = segments.appendEntries(entries, update::addEntry);
         update.commit(endPosition);
         return endPosition;
     }

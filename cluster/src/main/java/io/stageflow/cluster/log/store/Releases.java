@@ -8,6 +8,7 @@ import io.stageflow.cluster.log.proto.BodyShare;
 import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.proto.ReleaseEntry;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,11 +47,14 @@ public final class Releases {
 
     public static RecordReleases mergeReleases(List<RecordReleases> values) {
         RecordReleases.Builder merged = RecordReleases.newBuilder();
-        values.forEach(merged::mergeFrom);
-        List<ByteString> pendingChunks =
-                values.stream().anyMatch(value -> value.getIsReleased() && value.getPendingChunksCount() == 0)
-                        ? List.of()
-                        : merged.getPendingChunksList().stream().distinct().toList();
+        boolean areChunksReleased = false;
+        for (RecordReleases value : values) {
+            merged.mergeFrom(value);
+            areChunksReleased |= value.getIsReleased() && value.getPendingChunksCount() == 0;
+        }
+        Set<ByteString> pendingChunks = areChunksReleased || merged.getPendingChunksCount() == 0
+                ? Set.of()
+                : new LinkedHashSet<>(merged.getPendingChunksList());
         Set<String> keys = new TreeSet<>(merged.getIsReleased() ? List.of() : merged.getKeysList());
         List<BodyShare> shares = merged.getIsReleased() || merged.getSharesCount() == 0
                 ? List.of()

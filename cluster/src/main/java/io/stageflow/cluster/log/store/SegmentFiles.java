@@ -38,7 +38,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentFiles {
     /** An entry with the records of its batch. */
-    record Entry(SegmentEntry header, List<byte[]> records) {}
+    record Entry(SegmentEntry header, List<byte[]> records) {
+        int sumRecordBytes() {
+            int sizeBytes = 0;
+            for (byte[] record : records) {
+                sizeBytes += record.length;
+            }
+            return sizeBytes;
+        }
+    }
 
     /** Receives an entry and the position of its first record. */
     interface EntryVisitor {
@@ -161,13 +169,13 @@ final class SegmentFiles {
                         .setFollowsSync(index == 0)
                         .build()
                         .toByteArray();
-                int payloadSize = entry.records().stream()
-                        .mapToInt(record -> record.length)
-                        .sum();
+                int payloadSize = entry.sumRecordBytes();
                 int checksum = computeChecksum(startPosition + sizeBytes, payloadSize, header);
                 parts.add(createPrefix(header.length, payloadSize, checksum));
                 parts.add(ByteBuffer.wrap(header));
-                entry.records().forEach(record -> parts.add(ByteBuffer.wrap(record)));
+                for (byte[] record : entry.records()) {
+                    parts.add(ByteBuffer.wrap(record));
+                }
                 sizeBytes += PREFIX_SIZE_BYTES + header.length;
                 visitor.visitEntry(entry.header(), startPosition + sizeBytes);
                 sizeBytes += payloadSize;

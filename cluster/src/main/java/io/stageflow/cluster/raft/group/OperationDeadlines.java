@@ -38,11 +38,18 @@ final class OperationDeadlines {
     /** Whether an entry after {@code commitIndex} has passed its deadline. */
     boolean hasExpiredEntry(long commitIndex) {
         removeCommittedEntries(commitIndex);
-        return deadlineNanosByIndex.values().stream().anyMatch(this::hasPassed);
+        for (long deadlineNanos : deadlineNanosByIndex.values()) {
+            if (hasPassed(deadlineNanos)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void removeCommittedEntries(long commitIndex) {
-        deadlineNanosByIndex.headMap(commitIndex, true).clear();
+        while (!deadlineNanosByIndex.isEmpty() && deadlineNanosByIndex.firstKey() <= commitIndex) {
+            deadlineNanosByIndex.pollFirstEntry();
+        }
     }
 
     private boolean hasPassed(long deadlineNanos) {

@@ -8,11 +8,11 @@ import io.stageflow.mail.proto.DeliveryBlock;
 import io.stageflow.mail.proto.DeliveryProgress;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.StoredMessage;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 
 /** Finds the entries of one folder's messages by UID, during one call of the stage. */
 final class MessageTable {
@@ -87,20 +87,24 @@ final class MessageTable {
             for (long uid = range.start(); uid < endUid; ) {
                 long firstUid = uid;
                 boolean areDeliveries = findDeliverySequence(uid) != 0;
-                LongStream.Builder numbers = LongStream.builder();
+                LongArrayList numbers = new LongArrayList();
                 for (; uid < endUid && (findDeliverySequence(uid) != 0) == areDeliveries; uid++) {
                     numbers.add(areDeliveries ? findDeliverySequence(uid) : uid);
                 }
                 readRun(
                         areDeliveries ? MailboxLayout.DELIVERY : MailboxLayout.MESSAGE,
-                        numbers.build().toArray(),
+                        numbers.toLongArray(),
                         firstUid,
                         records);
             }
         }
         // The visitor of a scan must not read other entries.
-        records.forEach(completeRecord);
-        return records.stream().map(StoredMessage.Builder::build).toList();
+        List<StoredMessage> messages = new ArrayList<>(records.size());
+        for (StoredMessage.Builder record : records) {
+            completeRecord.accept(record);
+            messages.add(record.build());
+        }
+        return messages;
     }
 
     /**

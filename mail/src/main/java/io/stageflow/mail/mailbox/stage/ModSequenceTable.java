@@ -172,7 +172,7 @@ final class ModSequenceTable {
 
     /** Precedes the write of the folder's state. */
     void saveBlocks(KeyValueTransaction state) {
-        if (blocksByFirstUid.values().stream().noneMatch(block -> block.isChanged)) {
+        if (!hasChangedBlock()) {
             return;
         }
         blocksByFirstUid.values().removeIf(block -> !block.isChanged);
@@ -191,6 +191,15 @@ final class ModSequenceTable {
         });
         blocksByFirstUid.clear();
         recentBlock = null;
+    }
+
+    private boolean hasChangedBlock() {
+        for (Block block : blocksByFirstUid.values()) {
+            if (block.isChanged) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void writeBlock(KeyValueTransaction state, long firstUid, Block block) {
