@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A set of sequence numbers, stored as sorted, disjoint, half-open ranges. Not thread-safe. */
@@ -21,6 +22,7 @@ public final class SequenceSet {
     /** Decodes the result of {@link #toDeltas}. */
     public static SequenceSet fromDeltas(List<Long> deltas) {
         SequenceSet set = new SequenceSet();
+        set.bounds = new long[deltas.size() + 4];
         long end = 0;
         for (int index = 0; index + 1 < deltas.size(); index += 2) {
             long start = end + deltas.get(index);
@@ -33,10 +35,15 @@ public final class SequenceSet {
     /** Returns the differences between consecutive range bounds, for a {@code repeated uint64} field. */
     public List<Long> toDeltas() {
         List<Long> deltas = new ArrayList<>(boundCount);
-        for (int index = 0; index < boundCount; index++) {
-            deltas.add(bounds[index] - (index == 0 ? 0 : bounds[index - 1]));
-        }
+        visitDeltas(boundCount, deltas::add);
         return deltas;
+    }
+
+    /** Visits the first {@code maxCount} elements of {@link #toDeltas}, without boxing them. */
+    public void visitDeltas(int maxCount, LongConsumer visitor) {
+        for (int index = 0; index < Math.min(boundCount, maxCount); index++) {
+            visitor.accept(bounds[index] - (index == 0 ? 0 : bounds[index - 1]));
+        }
     }
 
     public void add(long sequence) {

@@ -20,7 +20,6 @@ import io.stageflow.core.scheduler.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -277,11 +276,10 @@ final class HopChannel {
         ReceivedRequest(int senderId, HopRequest request, long lingerNanos) {
             this.senderId = senderId;
             this.pendingCount = request.getBatchesCount();
-            this.progress = HopProgress.newBuilder()
-                    .setRequestId(request.getRequestId())
-                    .addAllLeaderIds(Collections.nCopies(pendingCount, 0))
-                    .addAllLeaderTerms(Collections.nCopies(pendingCount, 0))
-                    .addAllOutcomes(Collections.nCopies(pendingCount, BatchOutcome.BATCH_PENDING));
+            this.progress = HopProgress.newBuilder().setRequestId(request.getRequestId());
+            for (int index = 0; index < pendingCount; index++) {
+                progress.addLeaderIds(0).addLeaderTerms(0).addOutcomes(BatchOutcome.BATCH_PENDING);
+            }
             this.outcomeDelayNanos = Math.max(PROGRESS_INTERVAL_NANOS, lingerNanos / 2);
             this.reportIntervalNanos = outcomeDelayNanos;
             scheduleReport(pendingCount == 0 ? 0 : lingerNanos + PROGRESS_INTERVAL_NANOS);

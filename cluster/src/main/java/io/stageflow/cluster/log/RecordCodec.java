@@ -1,5 +1,6 @@
 package io.stageflow.cluster.log;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.graph.proto.StoredRequest;
@@ -9,6 +10,7 @@ import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -36,9 +38,11 @@ public final class RecordCodec {
     public static byte[] encodeRecord(
             MessageId messageId, RecordContent content, Compression compression, Compression.Effort effort) {
         RecordHeader.Builder builder = RecordHeader.newBuilder()
-                .addAllKeys(content.keys())
                 .setPredecessorSequence(content.predecessorSequence())
                 .setTailSize(content.tail().length);
+        for (String key : content.keys()) {
+            builder.addKeys(key);
+        }
         byte[] input = content.input();
         if (input != null) {
             builder.setRequest(UnsafeByteOperations.unsafeWrap(input));
@@ -95,9 +99,11 @@ public final class RecordCodec {
     }
 
     public static List<BodyReference> listChunks(RecordHeader header) {
-        return header.getChunkReferencesList().stream()
-                .map(chunk -> new BodyReference(chunk.toByteArray()))
-                .toList();
+        List<BodyReference> chunks = new ArrayList<>(header.getChunkReferencesCount());
+        for (ByteString chunk : header.getChunkReferencesList()) {
+            chunks.add(new BodyReference(chunk.toByteArray()));
+        }
+        return chunks;
     }
 
     public static RecordHeader decodeHeader(byte[] record) {

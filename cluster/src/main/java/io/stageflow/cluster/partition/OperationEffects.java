@@ -28,12 +28,10 @@ final class OperationEffects {
     }
 
     ByteString encodeEffects(int codeFingerprint) {
-        return CopiedEffects.newBuilder()
-                .setCodeFingerprint(codeFingerprint)
-                .addAllChangedKeys(changedKeys)
-                .putAllAppliedItemCounts(appliedItemCounts)
-                .setDuplicateCount(duplicateCount)
-                .build()
-                .toByteString();
+        CopiedEffects.Builder effects =
+                CopiedEffects.newBuilder().setCodeFingerprint(codeFingerprint).setDuplicateCount(duplicateCount);
+        changedKeys.forEach(effects::addChangedKeys);
+        appliedItemCounts.forEach(effects::putAppliedItemCounts);
+        return effects.build().toByteString();
     }
 }

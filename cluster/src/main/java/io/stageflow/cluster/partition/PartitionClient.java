@@ -144,10 +144,10 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
                     .setStream(PartitionLayout.encodeStreamId(streamId))
                     .setCommandId(commandId)
                     .setStageName(stageName)
-                    .addAllLaterStageNames(laterStageNamesByVertex.getOrDefault(stageName, Set.of()))
                     .setLowestPendingId(commandIds.pendingIds.first())
                     .setKey(key)
                     .setCommand(ByteString.copyFrom(command));
+            laterStageNamesByVertex.getOrDefault(stageName, Set.of()).forEach(keyedCommand::addLaterStageNames);
             if (alternativeQuery != null) {
                 keyedCommand.setAlternativeQuery(ByteString.copyFrom(alternativeQuery));
             }

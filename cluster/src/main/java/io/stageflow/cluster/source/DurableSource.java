@@ -339,10 +339,10 @@ public final class DurableSource {
             List<String> distinctKeys = List.copyOf(keys.size() == 1 ? keys : new LinkedHashSet<>(keys));
             byte[] encodedInput = vertex.codec().encode(input);
             checkLimits(distinctKeys, encodedInput);
+            requirements.listRequiredStages(vertex.name()).forEach(stored::addKeyedStageNames);
             GraphRequest request = new GraphRequest(
                     input,
                     stored.setSourceName(vertex.name())
-                            .addAllKeyedStageNames(requirements.listRequiredStages(vertex.name()))
                             .setInput(UnsafeByteOperations.unsafeWrap(encodedInput))
                             .build());
             CompletableFuture<String> acknowledgment = new CompletableFuture<>();

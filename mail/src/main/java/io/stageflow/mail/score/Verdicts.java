@@ -176,14 +176,14 @@ public final class Verdicts {
                 .append(": ")
                 .append(value.isEmpty() ? getDefaultValue(field, isJunk) : value)
                 .append("\r\n"));
-        return Delivery.newBuilder()
+        Delivery.Builder delivery = Delivery.newBuilder()
                 .setIsJunk(isJunk)
                 .setIsUnsafe(isUnsafe || signature != null)
                 .setHeaderPrefix(ByteString.copyFromUtf8(header.toString()))
                 .setReceivedEpochMillis(envelope.getReceivedEpochMillis())
-                .setBodySizeBytes(envelope.getBodySizeBytes())
-                .addAllAttachmentOffsets(attachmentOffsets)
-                .build();
+                .setBodySizeBytes(envelope.getBodySizeBytes());
+        attachmentOffsets.forEach(delivery::addAttachmentOffsets);
+        return delivery.build();
     }
 
     private String getDefaultValue(Field field, boolean isJunk) {

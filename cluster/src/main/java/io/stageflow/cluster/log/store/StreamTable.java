@@ -57,13 +57,12 @@ public final class StreamTable {
         }
 
         public StreamState encodeState() {
-            List<Long> deltas = checkpoint.toDeltas();
-            return encodeIdentity()
-                    .addAllCheckpointDeltas(deltas.subList(0, Math.min(deltas.size(), MAX_CHECKPOINT_DELTA_COUNT)))
-                    .setIsFenced(isFenced)
+            StreamState.Builder state = encodeIdentity();
+            checkpoint.visitDeltas(MAX_CHECKPOINT_DELTA_COUNT, state::addCheckpointDeltas);
+            evicted.visitDeltas(Integer.MAX_VALUE, state::addEvictedDeltas);
+            return state.setIsFenced(isFenced)
                     .setIsClosed(isClosed)
                     .setHasLostPair(hasLostPair)
-                    .addAllEvictedDeltas(evicted.isEmpty() ? List.of() : evicted.toDeltas())
                     .setDurableSequence(durableSequences.findNextAbsent(1) - 1)
                     .build();
         }

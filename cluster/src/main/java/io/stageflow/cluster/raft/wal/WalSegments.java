@@ -1,5 +1,6 @@
 package io.stageflow.cluster.raft.wal;
 
+import com.google.protobuf.CodedOutputStream;
 import io.stageflow.cluster.io.DamagedFiles;
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.DiskFile;
@@ -140,9 +141,11 @@ final class WalSegments {
         }
         long bufferPosition = position - buffer.position();
         for (WalRecord record : records) {
-            byte[] payload = record.toByteArray();
-            int checksum = computeChecksum(ByteBuffer.wrap(payload), bufferPosition + buffer.position());
-            buffer.putInt(payload.length).putInt(checksum).put(payload);
+            int payloadSizeBytes = record.getSerializedSize();
+            ByteBuffer payload = buffer.slice(buffer.position() + 2 * Integer.BYTES, payloadSizeBytes);
+            record.writeTo(CodedOutputStream.newInstance(payload.array(), payload.arrayOffset(), payloadSizeBytes));
+            int checksum = computeChecksum(payload, bufferPosition + buffer.position());
+            buffer.putInt(payloadSizeBytes).putInt(checksum).position(buffer.position() + payloadSizeBytes);
         }
         file.write(getOffset(bufferPosition), buffer.flip());
         for (int offset = endOffset; offset < endOffset + paddingBytes; ) {
