@@ -108,10 +108,10 @@ public final class DeferredRunner {
      * stage does not keep up with its due outputs.
      */
     public double getAdmissionPressure() {
-        double fillRatio = drivers.values().stream()
-                .mapToDouble(StageDriver::getFillRatio)
-                .max()
-                .orElse(0);
+        double fillRatio = 0;
+        for (StageDriver driver : drivers.values()) {
+            fillRatio = Math.max(fillRatio, driver.getFillRatio());
+        }
         return Math.max(0, (fillRatio - 1) / CAP_TOLERANCE - 1);
     }
 

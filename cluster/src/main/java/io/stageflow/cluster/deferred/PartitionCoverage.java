@@ -7,6 +7,7 @@ import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -68,7 +69,12 @@ final class PartitionCoverage {
 
     /** Whether each member has reported its coverage, or failed to. */
     boolean isKnown() {
-        return members.stream().allMatch(member -> member.wasPolled);
+        for (MemberView member : members) {
+            if (!member.wasPolled) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the sequences that no live member covers. */
@@ -108,9 +114,10 @@ final class PartitionCoverage {
     }
 
     List<MemberView> listLiveMembers() {
-        return members.stream()
-                .filter(member -> member.isReachable && !context.membership().isSuspected(member.nodeId))
-                .toList();
+        List<MemberView> liveMembers = new ArrayList<>(members);
+        liveMembers.removeIf(
+                member -> !member.isReachable || context.membership().isSuspected(member.nodeId));
+        return liveMembers;
     }
 
     private List<Integer> listMemberIds() {

@@ -134,12 +134,7 @@ public final class DeliveryRouter {
         partitioning = membership.getMap().partitioning();
         membership.addMapListener(map -> replaceSplitQueues(map.partitioning()));
         Metrics metrics = environment.getMetrics();
-        metrics.registerGauge(
-                "delivery_queued_items",
-                "Deliveries that wait for a partition",
-                () -> nonEmptyQueues.stream()
-                        .mapToInt(PartitionQueue::getReadyCount)
-                        .sum());
+        metrics.registerGauge("delivery_queued_items", "Deliveries that wait for a partition", this::countQueuedItems);
         metrics.registerGauge(
                 "delivery_behind_partitions",
                 "Partitions for which this node refuses new requests",
@@ -344,6 +339,14 @@ public final class DeliveryRouter {
         List<PartitionQueue> flushedQueues = List.copyOf(dueQueues);
         dueQueues.clear();
         flushedQueues.forEach(queue -> sendBatch(queue, isUrgent, pace));
+    }
+
+    private int countQueuedItems() {
+        int count = 0;
+        for (PartitionQueue queue : nonEmptyQueues) {
+            count += queue.getReadyCount();
+        }
+        return count;
     }
 
     private void flushLateQueues() {

@@ -86,7 +86,12 @@ final class ScanCache {
         for (Range range : ranges) {
             if (range.containsKey(startKey) && Arrays.compareUnsigned(endKey, range.endKey) <= 0) {
                 markUsed(ranges, range);
-                return List.copyOf(range.entries.subMap(startKey, endKey).values());
+                // A copy constructor would traverse the entries twice, because a view must count them.
+                List<Mutation> entries = new ArrayList<>();
+                for (Mutation entry : range.entries.subMap(startKey, endKey).values()) {
+                    entries.add(entry);
+                }
+                return entries;
             }
         }
         return null;

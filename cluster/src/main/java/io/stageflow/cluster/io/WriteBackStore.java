@@ -257,8 +257,13 @@ public final class WriteBackStore implements KeyValueStore {
     }
 
     private synchronized boolean isDirty(byte[] startKey, byte[] endKey) {
-        return !dirtyEntries.subMap(startKey, endKey).isEmpty()
-                || !outgoingEntries.subMap(startKey, endKey).isEmpty();
+        return hasKeyInRange(dirtyEntries, startKey, endKey) || hasKeyInRange(outgoingEntries, startKey, endKey);
+    }
+
+    private static boolean hasKeyInRange(
+            NavigableMap<byte[], byte @Nullable []> entries, byte[] startKey, byte[] endKey) {
+        byte[] key = entries.ceilingKey(startKey);
+        return key != null && Arrays.compareUnsigned(key, endKey) < 0;
     }
 
     private synchronized Snapshot openOverlay(UnaryOperator<SortedMap<byte[], byte @Nullable []>> selectRange) {

@@ -22,12 +22,12 @@ public record MessageId(StreamId streamId, long sequence) {
     // The generated methods of nested records are chains of method handles, which are slow until C2 inlines them.
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof MessageId id && sequence == id.sequence && streamId.compareTo(id.streamId) == 0;
+        return other instanceof MessageId id && sequence == id.sequence && streamId.equals(id.streamId);
     }
 
     @Override
     public int hashCode() {
-        return 31 * (31 * streamId.nodeId() + Long.hashCode(streamId.epoch())) + Long.hashCode(sequence);
+        return 31 * streamId.hashCode() + Long.hashCode(sequence);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.stageflow.cluster.log;
 
+import org.jspecify.annotations.Nullable;
+
 /** A stream of one writer. The epochs of a node are never reused, and those of one process increase. */
 public record StreamId(int nodeId, long epoch) implements Comparable<StreamId> {
     /** The epochs from here on need not exceed those of the node's earlier processes. Lower ones do. */
@@ -12,6 +14,17 @@ public record StreamId(int nodeId, long epoch) implements Comparable<StreamId> {
     @Override
     public int compareTo(StreamId other) {
         return nodeId != other.nodeId ? Integer.compare(nodeId, other.nodeId) : Long.compare(epoch, other.epoch);
+    }
+
+    // The generated methods are chains of method handles, which are slow until C2 inlines them.
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof StreamId id && nodeId == id.nodeId && epoch == id.epoch;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * nodeId + Long.hashCode(epoch);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.stageflow.control.peer;
 
+import java.util.Arrays;
 import java.util.stream.DoubleStream;
 
 /**
@@ -21,7 +22,8 @@ public record DiskBalance(double medianFill) {
     private static final double MAX_COST_NANOS = 800e6;
 
     public static DiskBalance fromFills(DoubleStream fills) {
-        double[] knownFills = fills.filter(fill -> fill > 0).sorted().toArray();
+        double[] knownFills = fills.filter(fill -> fill > 0).toArray();
+        Arrays.sort(knownFills);
         return new DiskBalance(knownFills.length == 0 ? 1 : knownFills[knownFills.length / 2]);
     }
 

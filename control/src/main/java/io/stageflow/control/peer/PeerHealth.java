@@ -15,6 +15,7 @@ import io.stageflow.control.load.Hysteresis;
 import io.stageflow.control.load.NodeLoad;
 import io.stageflow.control.load.StarvationDetector;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -394,7 +395,8 @@ public final class PeerHealth {
     }
 
     private static double findMedian(DoubleStream values, double defaultValue) {
-        double[] sortedValues = values.sorted().toArray();
+        double[] sortedValues = values.toArray();
+        Arrays.sort(sortedValues);
         return sortedValues.length == 0 ? defaultValue : sortedValues[(sortedValues.length - 1) / 2];
     }
 

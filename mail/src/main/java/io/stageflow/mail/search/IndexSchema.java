@@ -3,10 +3,10 @@ package io.stageflow.mail.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.lucene.index.DocValuesSkipIndexType;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
@@ -51,6 +51,9 @@ final class IndexSchema {
 
     private static final int MAILBOX_TERM_BYTES = 12;
 
+    /** A clone avoids the search through the security providers. */
+    private static final MessageDigest EMPTY_DIGEST = DigestUtils.getSha256Digest();
+
     private IndexSchema() {}
 
     /** Returns the name that the column of {@code fieldName} has, if there is one. */
@@ -69,13 +72,13 @@ final class IndexSchema {
     /** Returns 84 bits of a hash, because a name may be longer than a term. */
     static BytesRef createMailboxTerm(String mailbox) {
         try {
-            byte[] term = MessageDigest.getInstance("SHA-256").digest(mailbox.getBytes(UTF_8));
+            byte[] term = ((MessageDigest) EMPTY_DIGEST.clone()).digest(mailbox.getBytes(UTF_8));
             for (int index = 0; index < MAILBOX_TERM_BYTES; index++) {
                 term[index] |= Byte.MIN_VALUE;
             }
             return new BytesRef(term, 0, MAILBOX_TERM_BYTES);
-        } catch (NoSuchAlgorithmException failure) {
-            throw new IllegalStateException("every Java platform has SHA-256", failure);
+        } catch (CloneNotSupportedException failure) {
+            throw new IllegalStateException("the JDK's SHA-256 can be cloned", failure);
         }
     }
 

@@ -14,11 +14,19 @@ final class PushCache {
     private static final class Entry {
         final PushedRecord pushed;
         final long addedNanos;
+
+        // Copies, so that the removal of an old entry does not load its record into the processor's cache.
+        final long sizeBytes;
+        final boolean isSummary;
+
         int remainingUseCount;
 
         Entry(PushedRecord pushed, long addedNanos, int useCount) {
             this.pushed = pushed;
             this.addedNanos = addedNanos;
+            this.sizeBytes =
+                    (long) pushed.getRecord().size() + pushed.getSummary().size() + ENTRY_OVERHEAD_BYTES;
+            this.isSummary = isSummary(pushed);
             this.remainingUseCount = useCount;
         }
     }
@@ -44,14 +52,17 @@ final class PushCache {
     void addEntry(PushedRecord pushed, int useCount) {
         ByteString reference = pushed.getBodyReference();
         Entry existing = entries.get(reference);
-        if (existing != null && (isSummary(existing.pushed) || !isSummary(pushed))) {
+        if (existing != null && (existing.isSummary || !isSummary(pushed))) {
             existing.remainingUseCount += isSummary(pushed) ? useCount : 0;
             return;
         }
-        removeEntry(reference);
+        if (existing != null) {
+            removeEntry(reference);
+        }
         long nowNanos = clock.getNanoTime();
-        entries.put(reference, new Entry(pushed, nowNanos, useCount));
-        countEntry(pushed, 1);
+        Entry entry = new Entry(pushed, nowNanos, useCount);
+        entries.put(reference, entry);
+        countEntry(entry, 1);
         // The limit can have fallen below the size of the other entries.
         while (sizeBytes > maxBytes.getAsLong() && entries.containsKey(reference)) {
             Entry oldest = entries.firstEntry().getValue();
@@ -104,13 +115,12 @@ final class PushCache {
     private void removeEntry(ByteString reference) {
         Entry entry = entries.remove(reference);
         if (entry != null) {
-            countEntry(entry.pushed, -1);
+            countEntry(entry, -1);
         }
     }
 
-    private void countEntry(PushedRecord pushed, int sign) {
-        sizeBytes +=
-                (long) sign * (pushed.getRecord().size() + pushed.getSummary().size() + ENTRY_OVERHEAD_BYTES);
-        summaryCount += isSummary(pushed) ? sign : 0;
+    private void countEntry(Entry entry, int sign) {
+        sizeBytes += sign * entry.sizeBytes;
+        summaryCount += entry.isSummary ? sign : 0;
     }
 }

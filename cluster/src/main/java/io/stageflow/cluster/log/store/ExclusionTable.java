@@ -49,13 +49,13 @@ public final class ExclusionTable {
 
     /** Returns those that {@code memberNodeId} has made: this node's own, or those that it witnesses. */
     public List<Exclusion> listExclusions(int memberNodeId) {
-        return exclusions.stream()
-                .filter(exclusion -> exclusion.getMemberNodeId() == memberNodeId)
-                .toList();
+        return listExclusions(exclusion -> exclusion.getMemberNodeId() == memberNodeId);
     }
 
     public List<Exclusion> listExclusions(Predicate<Exclusion> filter) {
-        return exclusions.stream().filter(filter).toList();
+        return exclusions.isEmpty()
+                ? List.of()
+                : exclusions.stream().filter(filter).toList();
     }
 
     /** Whether this node excludes {@code nodeId}. */

@@ -23,6 +23,7 @@ import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.StoredMessage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -167,9 +168,10 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         if (command.getUidValidity() != 0 && command.getUidValidity() != reply.getUidValidity()) {
             throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED);
         }
-        List<StoredMessage> messages = writer.messageTable.readBatch(command.getUidsList()).stream()
-                .filter(message -> !command.getIsFromImport() || message.getSourceUid() != 0)
-                .toList();
+        List<StoredMessage> messages = new ArrayList<>(writer.messageTable.readBatch(command.getUidsList()));
+        if (command.getIsFromImport()) {
+            messages.removeIf(message -> message.getSourceUid() == 0);
+        }
         FlagChange flagChange = new FlagChange(state, writer, messages, command, reply);
         switch (command.getActionCase()) {
             case ADD_FLAGS -> flagChange.applyFlags(command.getAddFlags(), (old, given) -> old | given);
