@@ -4,27 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.imap.ImapFixture.Client;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A STORE of more than 256 messages must act like several smaller ones, which rewrite the records. */
-class BulkStoreTest {
+class BulkStoreTest extends ImapTestBase {
     private static final List<String> FLAG_LISTS =
             List.of("\\Seen", "\\Seen \\Flagged", "\\Answered work", "home work", "\\Draft");
 
-    @AutoClose
-    private ImapFixture fixture;
-
     @BeforeEach
-    void openFixture(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
+    void setUpMailbox() throws IOException {
         fixture.deliverMessage("Subject: a\n\ntext\n");
     }
 

@@ -10,29 +10,23 @@ import io.stageflow.mail.mailbox.client.MailboxClient;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another session renames, deletes or fills a folder between two requests of one command. */
-class ConcurrentFolderChangeTest {
-    @AutoClose
-    private ImapFixture fixture;
+class ConcurrentFolderChangeTest extends ImapTestBase {
 
     private Client client;
     private Client otherClient;
 
     @BeforeEach
-    void openFixture(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
+    void setUpMailbox() throws IOException {
         fixture.deliverMessage("\ncontent");
         client = fixture.selectInbox();
         for (int messageCount = 1; messageCount < 1024; messageCount *= 2) {

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,19 +21,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The quota has room for one more message, and two sessions add one each. */
-class ConcurrentQuotaTest {
+class ConcurrentQuotaTest extends ImapTestBase {
     private static final String MESSAGE = "x".repeat(1000);
     private static final String APPEND = "APPEND Junk {1000+}\n" + MESSAGE;
-
-    @AutoClose
-    private ImapFixture fixture;
 
     private Client client;
     private Client otherClient;
 
     @BeforeEach
-    void openFixture(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
+    void setUpMailbox() throws IOException {
         fixture.quotaBytes = 2500;
         fixture.deliverMessage(MESSAGE);
         client = fixture.selectInbox();

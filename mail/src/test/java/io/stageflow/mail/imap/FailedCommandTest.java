@@ -10,15 +10,12 @@ import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.InterceptingClient.Interceptor;
 import io.stageflow.mail.proto.MailboxCommand;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,19 +23,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * What a command that fails leaves behind, by default at stage version 3, where the session sends a COPY in batches.
  */
-class FailedCommandTest {
+class FailedCommandTest extends ImapTestBase {
     private static final Interceptor LOSE_REPLY =
             sendRequest -> sendRequest.get().thenCompose(_ -> ImapFixture.createUnavailableReply());
-
-    @AutoClose
-    private ImapFixture fixture;
 
     private Client client;
     private Client otherClient;
 
     @BeforeEach
-    void openFixture(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
+    void setUpMailbox() throws IOException {
         fixture.runtime.getKeyedClient().setStageVersion(3);
         Stream.of("\na", "\nb", "\nc", "\nd").forEach(fixture::deliverMessage);
         client = fixture.selectInbox();

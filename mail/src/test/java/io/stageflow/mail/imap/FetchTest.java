@@ -9,20 +9,16 @@ import io.stageflow.mail.CountingBody;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.client.MailboxClient;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class FetchTest {
+class FetchTest extends ImapTestBase {
     private static final String MULTIPART = "Content-Type: multipart/mixed; boundary=b\n\n";
     /** Eight chunks of numbered lines, each of 64 bytes with its CRLF. */
     private static final String ATTACHMENT = IntStream.range(0, 8 * Body.CHUNK_SIZE_BYTES / 64)
@@ -31,14 +27,6 @@ class FetchTest {
 
     private static final String LARGE_MESSAGE =
             MULTIPART + "--b\n\nhello\n--b\nContent-Type: image/png\n\n" + ATTACHMENT + "\n--b--\n";
-
-    @AutoClose
-    private ImapFixture fixture;
-
-    @BeforeEach
-    void openFixture(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
-    }
 
     @ParameterizedTest
     @ValueSource(

@@ -5,24 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A download of several batches of 128 messages, which reads ahead. */
-class FetchWindowTest {
+class FetchWindowTest extends ImapTestBase {
     private static final int MESSAGE_COUNT = 400;
-
-    @AutoClose
-    private ImapFixture fixture;
 
     private Client client;
 
     @BeforeEach
-    void openFixture(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
+    void setUpMailbox() throws IOException {
         for (int number = 1; number <= MESSAGE_COUNT; number++) {
             int lineCount = number % 129 == 0 ? 40_000 : number % 7 * 150;
             fixture.deliverMessage("Subject: " + number + "\n\n" + ("line " + number + "\n").repeat(lineCount));

@@ -28,12 +28,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ImapServerTest {
+class ImapServerTest extends ImapTestBase {
     private static final String MULTIPART = """
             From: "Doe, J" <j@a.test>
             To: team: k@b.test (K);
@@ -52,14 +50,6 @@ class ImapServerTest {
 
             --b--
             """;
-
-    @AutoClose
-    private ImapFixture fixture;
-
-    @BeforeEach
-    void openFixture(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
-    }
 
     @Test
     void sendsResponsesThatExceedTheSocketBuffersAfterAHalfClose() throws IOException {

@@ -8,7 +8,6 @@ import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.proto.MailboxCommand;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -19,24 +18,19 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** ENABLE, CONDSTORE and QRESYNC. INBOX starts with three messages, whose mod-sequences are 2, 3 and 4. */
-class ModSequenceTest {
-    @AutoClose
-    private ImapFixture fixture;
+class ModSequenceTest extends ImapTestBase {
 
     private Client client;
     private Client otherClient;
 
     @BeforeEach
-    void openFixture(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
+    void setUpMailbox() throws IOException {
         deliverMessages(3);
         otherClient = fixture.selectInbox();
         client = fixture.selectInbox();

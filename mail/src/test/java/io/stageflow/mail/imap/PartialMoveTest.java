@@ -8,16 +8,13 @@ import io.stageflow.mail.mailbox.FolderUids;
 import io.stageflow.mail.mailbox.InterceptingClient.Interceptor;
 import io.stageflow.mail.mailbox.Keywords;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,21 +22,17 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A COPY, a MOVE or a RENAME of INBOX applies to all of its messages or none. */
-class PartialMoveTest {
+class PartialMoveTest extends ImapTestBase {
     private static final int MESSAGE_COUNT = 4 * FolderUids.BATCH_SIZE;
     private static final String MOVE = "MOVE 1:* Archive";
     private static final String COPY = "COPY 1:* Archive";
     private static final String RENAME = "RENAME INBOX Archive";
 
-    @AutoClose
-    private ImapFixture fixture;
-
     private Client client;
     private Client otherClient;
 
     @BeforeEach
-    void fillInbox(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
+    void fillInbox() throws IOException {
         fixture.deliverMessage("\ncontent");
         client = fixture.selectInbox();
         for (int messageCount = 1; messageCount < MESSAGE_COUNT; messageCount *= 2) {

@@ -20,23 +20,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Sessions that wait for an unavailable partition hold nothing that other accounts need. */
-class PartitionIsolationTest {
+class PartitionIsolationTest extends ImapTestBase {
     private final CompletableFuture<Void> timeout = new CompletableFuture<>();
     private final AtomicInteger waitingCount = new AtomicInteger();
-
-    @AutoClose
-    private ImapFixture fixture;
-
-    @BeforeEach
-    void openFixture(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
-    }
 
     @AfterEach
     void endWaits() {

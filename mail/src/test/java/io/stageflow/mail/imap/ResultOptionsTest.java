@@ -5,27 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.mailbox.InterceptingClient;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** ESEARCH, LIST-EXTENDED and LIST-STATUS. INBOX has the UIDs 2, 3 and 5. */
-class ResultOptionsTest {
-    @AutoClose
-    private ImapFixture fixture;
+class ResultOptionsTest extends ImapTestBase {
 
     private Client client;
 
     @BeforeEach
-    void openFixture(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
+    void setUpMailbox() throws IOException {
         IntStream.range(0, 5).forEach(_ -> fixture.deliverMessage("\ntext"));
         client = fixture.selectInbox();
         for (String command : List.of("MOVE 1,4 Junk", "CREATE A", "CREATE A/B", "SUBSCRIBE A/B", "SUBSCRIBE Gone")) {

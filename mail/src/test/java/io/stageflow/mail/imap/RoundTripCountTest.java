@@ -7,7 +7,6 @@ import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.mailbox.InterceptingClient;
 import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,28 +15,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The requests of a command to its mailbox, when a third message has arrived since the session's last command. */
-class RoundTripCountTest {
+class RoundTripCountTest extends ImapTestBase {
     private static final String CLAIM = "CLAIM_RECENT_UP_TO_UID";
 
     private final List<String> requestNames = new CopyOnWriteArrayList<>();
 
-    @AutoClose
-    private ImapFixture fixture;
-
     private Client client;
 
     @BeforeEach
-    void openFixture(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
+    void setUpMailbox() throws IOException {
         fixture.deliverMessage("\napple");
         fixture.deliverMessage("\npear");
         client = fixture.selectInbox();

@@ -8,31 +8,24 @@ import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.client.MessageUploads;
 import io.stageflow.mail.proto.MailboxCommand;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a session sees while other sessions change its folder. */
-class SelectedFolderTest {
+class SelectedFolderTest extends ImapTestBase {
     private static final String ALL_KEYWORDS = IntStream.range(0, Keywords.MAX_COUNT)
             .mapToObj(index -> "k" + index)
             .collect(Collectors.joining(" "));
-
-    @AutoClose
-    private ImapFixture fixture;
 
     private Client client;
     private Client otherClient;
 
     @BeforeEach
-    void openFixture(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
+    void setUpMailbox() throws IOException {
         fixture.deliverMessage("\napple and a longer text");
         fixture.deliverMessage("\npear");
         client = fixture.selectInbox();

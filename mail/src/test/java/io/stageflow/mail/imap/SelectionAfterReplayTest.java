@@ -6,29 +6,22 @@ import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replay has lost the UIDs 3 to 10,000 and a change of flags, all of which a session has seen. */
-class SelectionAfterReplayTest {
+class SelectionAfterReplayTest extends ImapTestBase {
     private static final int LAST_LOST_UID = 10_000;
-
-    @AutoClose
-    private ImapFixture fixture;
 
     private Client client;
     private Client otherClient;
     private String cachedState = "";
 
     @BeforeEach
-    void selectLostState(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
+    void selectLostState() throws IOException {
         fixture.deliverMessage("\na");
         fixture.deliverMessage("\nb");
         otherClient = fixture.selectInbox();

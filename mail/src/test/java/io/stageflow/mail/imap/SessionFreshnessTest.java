@@ -7,28 +7,22 @@ import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.mailbox.InterceptingClient;
 import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A session's next command takes account of what happened to its folder before. */
-class SessionFreshnessTest {
-    @AutoClose
-    private ImapFixture fixture;
+class SessionFreshnessTest extends ImapTestBase {
 
     private Client client;
 
     @BeforeEach
-    void openFixture(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
+    void setUpMailbox() throws IOException {
         fixture.deliverMessage("\napple");
         fixture.deliverMessage("\npear");
         client = fixture.selectInbox();

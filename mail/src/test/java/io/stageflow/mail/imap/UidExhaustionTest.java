@@ -13,25 +13,15 @@ import io.stageflow.mail.proto.MailboxCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** INBOX has assigned the greatest UID that leaves a 32-bit UIDNEXT. */
-class UidExhaustionTest {
+class UidExhaustionTest extends ImapTestBase {
     private static final long LAST_UID = 0xfffffffeL;
     private static final long UID_VALIDITY = 77;
-
-    @AutoClose
-    private ImapFixture fixture;
-
-    @BeforeEach
-    void openFixture(@TempDir Path directory) throws IOException {
-        fixture = new ImapFixture(directory);
-    }
 
     @ParameterizedTest
     @ValueSource(longs = {5, LAST_UID - 1})

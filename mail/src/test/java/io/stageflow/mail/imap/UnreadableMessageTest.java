@@ -7,19 +7,15 @@ import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.mail.maildir.MaildirExporter;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The only copy of the second of three messages has a lasting read error. */
-class UnreadableMessageTest {
-    @AutoClose
-    private ImapFixture fixture;
+class UnreadableMessageTest extends ImapTestBase {
 
     @BeforeEach
-    void deliverMessages(@TempDir Path directory) throws Exception {
-        fixture = new ImapFixture(directory);
+    void deliverMessages() throws Exception {
         List.of("\na", "\nb", "\nc").forEach(fixture::deliverMessage);
         fixture.runtime.setReadFailure(1, new BodyUnreadableException("read error"));
     }
