@@ -52,6 +52,8 @@ At 4,000 messages/s the mailbox gets about as much as among 300 nodes, and at 16
 
 ## What stands in the way
 
-- From about 1,800 deliveries/s on half a core, the overlap fills before a boosted commit ends, which is the probable reason why many results still get one copy. The other holder's copy follows after the overload.
+- **A second inversion leaves many results with one copy.** Store updates run one at a time on the shared worker, which got 3% of a CPU while runnable, and behind scoring. With a thread of their own that is boosted while they queue,
+  one store request of the hot partition failed instead of 110, its items with under two copies were 10,536 instead of 39,093, and its index was 18 s behind instead of 35. That is one shorter run each, and the host was faster in the second, which applied 2.8 times as much.
+  With that change, `ClosedLoopTest`'s storm at a varying CPU speed accepts 94.5% of the mail, where it requires 99%. The cause is not established; that test has reacted to unrelated changes of timing before.
 - With 28% of all readers on that mailbox, IMAP's p99 exceeds 20 s in every build. Its searches exceed their share of the CPU.
 - A partition with two starved members has single copies. Its backlog's age then jumps to the overload's length while their holder is unreachable.
