@@ -17,6 +17,7 @@ and the user of its sysusers file. Each ran the unit's `ExecStart` with its user
 | A second start | Ready, with the message |
 
 The first attempt failed: with an IP address in `http.listen` and a certificate for the host's name, every command with `--config` fails its TLS check, and so does `ExecReload`.
-The sample files now say to write the name.
+The command now connects to the address and sends the host of `nodes.ID` as the TLS server name, which the JDK then verifies: peers check the same name on the transport.
+Two other fixes were rejected. `localhost` is in every node's certificate, so verifying that name would accept any host's. Connecting to the host's name fails if it resolves to another interface.
 
 Untested: the unit under systemd itself, so its sandbox (`ProtectSystem`, `PrivateTmp`) and restarts; and `LimitNICE`, which the test machine does not permit.

@@ -24,6 +24,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.SNIServerName;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** A client for the admin API. It tries its nodes in turn, and repeats a request whose response is lost. */
@@ -49,13 +52,22 @@ public final class AdminClient implements AutoCloseable {
     private volatile @Nullable URI lastAnsweredUrl;
 
     public AdminClient(List<URI> urls, AdminCredentials credentials) throws IOException {
+        this(urls, credentials, List.of());
+    }
+
+    /** If a URL has an IP address, the certificate must be for that address or for the name in {@code serverNames}. */
+    public AdminClient(List<URI> urls, AdminCredentials credentials, List<SNIServerName> serverNames)
+            throws IOException {
         this.urls = urls;
         tokenScheme = credentials.getScheme();
         HttpClient.Builder builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PROBE_TIMEOUT);
         tokenFile = switch (credentials) {
             case AdminCredentials.Directory(Path directory) -> {
-                builder.sslContext(NodeCredentials.createClientContext(directory));
+                SSLContext context = NodeCredentials.createClientContext(directory);
+                SSLParameters parameters = context.getDefaultSSLParameters();
+                parameters.setServerNames(serverNames);
+                builder.sslContext(context).sslParameters(parameters);
                 yield directory.resolve(BearerToken.ADMIN_FILE_NAME);
             }
             case AdminCredentials.TokenFile(Path file) -> file;

@@ -20,6 +20,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SNIServerName;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
@@ -41,6 +44,8 @@ final class AdminOptions {
         @Option(names = "--url", paramLabel = "URL", description = "The admin API of any node.")
         String url = "";
     }
+
+    private static final Pattern DNS_NAME = Pattern.compile("[A-Za-z0-9]+([.-]+[A-Za-z0-9]+)*");
 
     @ArgGroup(multiplicity = "1")
     private Target target = new Target();
@@ -145,7 +150,21 @@ final class AdminOptions {
                         .filter(node -> AdminCredentials.readSettings(node).equals(credentials))
                         .map(node -> createUrl(node, credentials))
                         .toList(),
-                credentials);
+                credentials,
+                listServerNames(nodes.getFirst()));
+    }
+
+    /** Returns the DNS name under which peers verify the node, since its certificate may lack its IP address. */
+    private static List<SNIServerName> listServerNames(Settings node) {
+        return node
+                .find("node_id", Integer::parseInt)
+                .flatMap(nodeId ->
+                        node.find("nodes." + nodeId, value -> Settings.parseAddress(value.split("\\s+", -1)[0])))
+                .map(InetSocketAddress::getHostString)
+                .filter(host -> DNS_NAME.matcher(host).matches() && !NetUtil.isValidIpV4Address(host))
+                .<SNIServerName>map(SNIHostName::new)
+                .stream()
+                .toList();
     }
 
     private static URI createUrl(Settings settings, AdminCredentials credentials) {
