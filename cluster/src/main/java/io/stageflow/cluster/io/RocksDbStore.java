@@ -472,6 +472,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
     /** RocksDB deletes its extracted library only at a normal exit, so each killed process would leave 16 MB behind. */
     private static void loadNativeLibrary() throws IOException {
+        ZstdCompressor.bindLibrary();
         Path directory = Files.createTempDirectory("stageflow-rocksdb");
         NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
         try (Stream<Path> files = Files.list(directory)) {

@@ -59,6 +59,12 @@ final class ZstdCompressor {
         }
     }
 
+    /**
+     * Initializes this class. Before RocksDB's library is loaded, that binds it to zstd-jni's, which compresses 3-6%
+     * faster.
+     */
+    static void bindLibrary() {}
+
     /** Compresses {@code source[start, end)} to {@code targetOffset}, and returns the offset after the frame. */
     int appendFrame(byte[] source, int start, int end, byte[] target, int targetOffset) {
         MemorySegment input = MemorySegment.ofArray(source).asSlice(start, end - start);
