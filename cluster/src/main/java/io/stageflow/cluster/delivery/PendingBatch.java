@@ -13,9 +13,12 @@ record PendingBatch(RoutedBatch batch, PushedRecords pushes, Consumer<BatchOutco
 
     /** Returns the batch for a request, which takes the pushed records along. */
     RoutedBatch takeMessage() {
-        return pushes.getSizeBytes() == 0
-                ? batch
-                : batch.toBuilder().addAllPushedRecords(pushes.takeRecords()).build();
+        if (pushes.getSizeBytes() == 0) {
+            return batch;
+        }
+        RoutedBatch.Builder message = batch.toBuilder();
+        pushes.takeRecords().forEach(message::addPushedRecords);
+        return message.build();
     }
 
     int getSizeBytes() {

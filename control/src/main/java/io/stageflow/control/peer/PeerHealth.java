@@ -268,10 +268,15 @@ public final class PeerHealth {
 
     /** Whether at least three in four of the partners that are not avoided have CPU for deferred work. */
     public boolean havePartnersSpareCpu() {
-        List<Integer> partnerIds =
-                partnerReports.keySet().stream().filter(id -> !isAvoided(id)).toList();
-        return !partnerIds.isEmpty()
-                && 4 * partnerIds.stream().filter(this::isFullyUsed).count() <= partnerIds.size();
+        int partnerCount = 0;
+        int fullyUsedCount = 0;
+        for (int partnerId : partnerReports.keySet()) {
+            if (!isAvoided(partnerId)) {
+                partnerCount++;
+                fullyUsedCount += isFullyUsed(partnerId) ? 1 : 0;
+            }
+        }
+        return partnerCount > 0 && 4 * fullyUsedCount <= partnerCount;
     }
 
     /** Unlike {@link #isSlow}, ignores a single stall. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.SystemFlag;
+import io.stageflow.mail.net.Digits;
 import io.stageflow.mail.proto.FlagSet;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -146,7 +147,7 @@ sealed class CommandReader permits ManageSieveReader {
     }
 
     static long parseNumber(String text) {
-        if (text.isEmpty() || text.length() > 18 || !text.chars().allMatch(digit -> digit >= '0' && digit <= '9')) {
+        if (text.length() > 18 || !Digits.isDecimal(text)) {
             throw ImapException.createBad("Expected a number");
         }
         return Long.parseLong(text);

@@ -2,6 +2,7 @@ package io.stageflow.mail.smtp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stageflow.mail.net.Digits;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -78,7 +79,7 @@ final class CommandParser {
         for (String parameter : path.parameters().toUpperCase(Locale.ROOT).split(" ", -1)) {
             if (parameter.startsWith("SIZE=")) {
                 String digits = parameter.substring("SIZE=".length());
-                if (digits.isEmpty() || !digits.chars().allMatch(digit -> digit >= '0' && digit <= '9')) {
+                if (!Digits.isDecimal(digits)) {
                     return new Command.Answered(Reply.INVALID_SIZE);
                 }
                 sizeBytes = digits.length() > MAX_LONG_DIGIT_COUNT ? Long.MAX_VALUE : Long.parseLong(digits);

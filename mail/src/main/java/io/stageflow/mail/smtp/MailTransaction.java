@@ -13,6 +13,7 @@ import io.stageflow.mail.proto.Relay;
 import io.stageflow.mail.proto.ScannerFindings;
 import io.stageflow.mail.proto.SmtpAction;
 import java.net.InetAddress;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -98,7 +99,9 @@ final class MailTransaction {
     }
 
     List<String> listRecipients() {
-        return List.copyOf(envelope.getRecipientsList());
+        String[] recipients = new String[envelope.getRecipientsCount()];
+        Arrays.setAll(recipients, envelope::getRecipients);
+        return List.of(recipients);
     }
 
     boolean hasContent() {

@@ -156,7 +156,11 @@ public final class ReleaseSender {
         List<RecordLocation> locations = undecidedCopies.remove(messageId);
         if (locations != null && !mayBeDuplicate) {
             RecordLocation referenced = RecordLocation.decode(delivered.encoded());
-            locations.stream().filter(location -> !location.equals(referenced)).forEach(this::discardCopy);
+            for (RecordLocation location : locations) {
+                if (!location.equals(referenced)) {
+                    discardCopy(location);
+                }
+            }
         }
     }
 

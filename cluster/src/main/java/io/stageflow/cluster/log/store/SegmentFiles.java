@@ -260,7 +260,11 @@ final class SegmentFiles {
     }
 
     long sumKnownSizeBytes() {
-        return knownSizes.values().stream().mapToLong(Long::longValue).sum();
+        long totalBytes = 0;
+        for (long sizeBytes : knownSizes.values()) {
+            totalBytes += sizeBytes;
+        }
+        return totalBytes;
     }
 
     private boolean isWithinSegment(IndexedBatch batch) {

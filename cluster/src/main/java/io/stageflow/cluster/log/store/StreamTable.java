@@ -71,6 +71,9 @@ public final class StreamTable {
     private final LogStore store;
     private final TreeMap<StreamId, KnownStream> streams = new TreeMap<>();
 
+    /** The last result of {@link #getStream}, which is nearly always this node's own stream. */
+    private @Nullable KnownStream recentStream;
+
     /** The streams that are not durably closed. */
     private final Map<StreamId, KnownStream> activeStreams = new TreeMap<>();
 
@@ -168,7 +171,12 @@ public final class StreamTable {
     }
 
     public KnownStream getStream(StreamId streamId) {
-        return Objects.requireNonNull(streams.get(streamId));
+        KnownStream stream = recentStream;
+        if (stream == null || !stream.streamId.equals(streamId)) {
+            stream = Objects.requireNonNull(streams.get(streamId));
+            recentStream = stream;
+        }
+        return stream;
     }
 
     public List<KnownStream> listStreams(Predicate<KnownStream> filter) {

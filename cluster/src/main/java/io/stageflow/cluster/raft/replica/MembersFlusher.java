@@ -26,9 +26,7 @@ final class MembersFlusher {
     }
 
     void onTick(Map<Integer, Replica> replicas) {
-        if (isFlushing
-                || replicas.entrySet().stream()
-                        .allMatch(entry -> areMembersDurable(entry.getKey(), entry.getValue()))) {
+        if (isFlushing || areAllMembersDurable(replicas)) {
             return;
         }
         Map<Integer, Long> indexes = new HashMap<>();
@@ -41,6 +39,15 @@ final class MembersFlusher {
                     isFlushing = false;
                 },
                 _ -> isFlushing = false);
+    }
+
+    private boolean areAllMembersDurable(Map<Integer, Replica> replicas) {
+        for (Map.Entry<Integer, Replica> entry : replicas.entrySet()) {
+            if (!areMembersDurable(entry.getKey(), entry.getValue())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static long getMembersIndex(Replica replica) {

@@ -18,7 +18,11 @@ final class FlagOverrides {
     }
 
     List<FlagOverride> encodeOverrides() {
-        return overrides.stream().map(FlagOverride.Builder::build).toList();
+        List<FlagOverride> encoded = new ArrayList<>(overrides.size());
+        for (FlagOverride.Builder override : overrides) {
+            encoded.add(override.build());
+        }
+        return encoded;
     }
 
     /** {@code index} is that of a UID in the block, which must have no override. */
