@@ -100,3 +100,14 @@ that trickled held them for 80 s, and a password login timed out after 30 s. Now
 
 Keeping a message whose body was lost before its script ran is right: no script can run, and only a kept message appears in `list-lost`. But the test had also
 accepted a surviving message that skipped its script, or was missing. It now compares both folders with a mailbox that has no script, and passes.
+
+## Scripts and machine files as people save them
+
+A script with a comment, a non-ASCII folder and a multi-line reply was rewritten in 12 ways, and `deploy/machine.conf` in 29. Each variant went through the product's parser, not through a running node.
+
+| File | Result |
+|---|---|
+| Sieve, with CR alone as the line break | **Misread**: the first `#` comment ran to the end of the script, so the script was valid and only kept mail. CR is now a line break. RFC 5228 allows it nowhere, so no valid script changes its meaning |
+| Sieve, with a space after the period that ends a `text:` block | Refused with the line and the cause, as the grammar requires |
+| Sieve, the other 10 | The same actions; an empty script keeps mail |
+| Machine file | 14 gave the same settings, and 3 changed a path, which is used as typed. 12 were refused with their key: invalid or missing values, an inline comment, quotes, an empty file |

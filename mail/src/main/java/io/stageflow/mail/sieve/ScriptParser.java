@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The grammar of RFC 5228 section 8. A line may also end with LF alone. */
+/** The grammar of RFC 5228 section 8. A line may also end with LF or CR alone. */
 final class ScriptParser {
     static final int MAX_DEPTH = 32;
 
@@ -21,7 +21,7 @@ final class ScriptParser {
     private int lineNumber = 1;
 
     private ScriptParser(String script) {
-        text = (script.startsWith("\uFEFF") ? script.substring(1) : script).replace("\r\n", "\n") + "\n";
+        text = (script.startsWith("\uFEFF") ? script.substring(1) : script).replaceAll("\r\n?", "\n") + "\n";
     }
 
     static List<SyntaxNode> parseScript(String script) {
@@ -139,7 +139,7 @@ final class ScriptParser {
     private char peekCharacter() {
         while (position < text.length()) {
             char next = text.charAt(position);
-            if (next == ' ' || next == '\t' || next == '\n' || next == '\r') {
+            if (next == ' ' || next == '\t' || next == '\n') {
                 advanceTo(position + 1);
             } else if (next == '#') {
                 position = text.indexOf('\n', position);

@@ -236,7 +236,7 @@ class ScriptTest {
     @Test
     void lineEndsAndAByteOrderMarkChangeNothing() {
         String script = "require \"vacation\"; # a\nvacation :days 0 TEXT: # b\n..one\n\n.two\n.\n; # c";
-        for (String variant : List.of(script, "\uFEFF" + script.replace("\n", "\r\n"))) {
+        for (String variant : List.of(script, "\uFEFF" + script.replace("\n", "\r\n"), script.replace("\n", "\r"))) {
             Actions.Vacation vacation = runScript(variant, MESSAGE).vacation();
             assertThat(vacation.reason()).isEqualTo(".one\r\n\r\n.two\r\n");
             assertThat(vacation.period()).isEqualTo(Duration.ofDays(1));
