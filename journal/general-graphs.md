@@ -2,7 +2,7 @@
 
 ## Problem
 
-`Graph` was a source, stateless stages, one keyed stage and deferred stages. A reviewer who wrote a ledger had to post
+`Graph` was a source, stateless stages, one keyed stage and deferred stages. A ledger that was written on it had to post
 from a deferred stage to its own HTTP port to credit the payee. Mail wrapped its scorer twice, for APPEND and for scanners.
 
 ## Where an item's route is decided

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A reviewer added a fee to a ledger and restarted its nodes in turn. A confirmed balance of 900 became 890 without a
+A test added a fee to a ledger and restarted its nodes in turn. A confirmed balance of 900 became 890 without a
 request, and the replicas ended at 835, 845 and 845. The state store has no log of its own, so every start applies
 the end of the Raft log again, with the code that is installed then. The same replay turned one `ArithmeticException`
 into a crash loop of two nodes.

@@ -63,8 +63,8 @@ public enum Mechanism {
      */
     OVERLOAD_BATCHING,
     /**
-     * Disabled: a slightly overloaded node admits no longer queue to fill its idle CPU time. One-core nodes lose about
-     * 7% of their peak, but acknowledge sooner there. See {@code journal/idle-cpu.md}.
+     * Disabled: a slightly overloaded node does not lengthen its queue to fill its idle CPU time. One-core nodes lose
+     * about 7% of their peak, but acknowledge sooner there. See {@code journal/idle-cpu.md}.
      */
     IDLE_CPU_ALLOWANCE,
     /**
