@@ -61,3 +61,14 @@ Four half-core nodes on two CPUs at 18,000 attempts/s, on a disk, beside those c
 
 Only the longer target gains, and it doubles the slow IMAP commands: a node that uses its whole quota is throttled more often. On 300 nodes IMAP's p99 was 420 of 500 ms, so the allowance does not apply in a heavy overload.
 I expected that the aligned appends make both nodes of a CPU idle at the same time. Shifting them changed nothing.
+
+A second measurement had eight such clusters, four at a time, with 90 s of warm-up, 15,000 attempts/s and no steal. Each variant had three windows of 9 s per cluster, of which the last 6 s count.
+
+| Target | Accepted/s per core: mean (range) | Utilization | IMAP commands: mean; over 200 ms | Acknowledgment p99 |
+|---|---|---|---|---|
+| As built | 777 (723-875) | 91% | 67 ms; 3.5% | 449 ms |
+| 50 ms longer | 854 (812-928): +10% | 92% | 78 ms; 5.1% | 505 ms |
+| 100 ms longer | 892 (803-990): +15% | 94% | 86 ms; 7.8% | 574 ms |
+
+Seven of the eight clusters gained with either. The gain exceeds that of the utilization, presumably through larger batches. **It may be overstated**: a connection lasts longer than a window, so none of them is a steady state.
+Keeping the allowance whenever high priorities are refused failed the storm on a slowing CPU, with 83% of the good mail accepted, because it outlasts the slow second.

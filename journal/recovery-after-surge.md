@@ -35,4 +35,13 @@ Six times slower one-core nodes in the simulation, with twelve lengths of the wa
 The remaining refusals belong to good connections that were refused before the detection. In one trace of the first version, the nodes accepted 95% in the second second and everything from the third.
 They were partly idle for two seconds, while the cutoff fell, and the queued mail was gone after 12 s instead of 10.
 
+Real nodes: `bench surge --nodes 4 --node-cores 0.5 --pin --cgroup DIR --peak 1500 --warm-up 90s --duration 96s`, on a disk. Four clusters ran side by side, twice, and two of them yielded each time.
+
+| Mean refused share, from 4 to 14 s after the surge | Cluster 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Without yielding | 61% | 12% | 4% | 29% |
+| With it | 1% | 5% | 5% | 4% |
+
+They recover more slowly than the simulated ones, and one still refused 9-11% until 8 s. The cause was not traced. The surges had used longer admission targets until 6 s before their end, which leaves more mail queued.
+
 A surge of fewer than 160 attempts per second and node is not detected, so nodes still refuse new connections while its mail drains.
