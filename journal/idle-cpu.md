@@ -59,7 +59,7 @@ Four half-core nodes on two CPUs at 18,000 attempts/s, on a disk, beside those c
 | Both | 306; 1,043; 800 | 94; 99; 93% | 26; 11; 13% |
 | Neighbours append 60 ms apart | 278; 620; 583 | 97; 95; 91% | 12; 7; 8% |
 
-Only the longer target gains, and it doubles the slow IMAP commands: a node that uses its whole quota is throttled more often. On 300 nodes IMAP's p99 was 420 of 500 ms, so the allowance does not apply in a heavy overload.
+Only the longer target gains, and it doubles the slow IMAP commands: a node that uses its whole quota is throttled more often. On 300 nodes IMAP's p99 was then 420 of 500 ms.
 I expected that the aligned appends make both nodes of a CPU idle at the same time. Shifting them changed nothing.
 
 A second measurement had eight such clusters, four at a time, with 90 s of warm-up, 15,000 attempts/s and no steal. Each variant had three windows of 9 s per cluster, of which the last 6 s count.
@@ -71,4 +71,14 @@ A second measurement had eight such clusters, four at a time, with 90 s of warm-
 | 100 ms longer | 892 (803-990): +15% | 94% | 86 ms; 7.8% | 574 ms |
 
 Seven of the eight clusters gained with either. The gain exceeds that of the utilization, presumably through larger batches. **It may be overstated**: a connection lasts longer than a window, so none of them is a steady state.
-Keeping the allowance whenever high priorities are refused failed the storm on a slowing CPU, with 83% of the good mail accepted, because it outlasts the slow second.
+
+A later run on 300 nodes had an IMAP p99 of 324 ms and 5.8% of idle time, so a heavy overload now gets 50 ms (`heavy_overload_allowance`). The measurement above is of a constant extension, not of this rule.
+
+| Rule | `ClosedLoopTest` |
+|---|---|
+| `IdleCpuAllowance` stays whenever high priorities are refused | A storm on a slowing CPU accepts 83% of the good mail, because the allowance outlasts the slow second |
+| 50 ms while appends are rare and the cutoff's base is above 1 | The same test has 97.9% |
+| After 3 s of such a base, at once or over 6 s, until 3 s after it | The square wave fails, and with the gradual rise for two of six lengths of its warm-up. A surge found the large window of the previous one empty, and its burst of connections made the cutoff overshoot |
+| **The same, and none once the base is below 1** | Passes. The square wave passes for ten of ten lengths, and for nine without the allowance |
+
+In that run the base was below 1 in 0.4% of the samples, by an estimate from the gauges, so the allowance should apply for most of an overload.
