@@ -47,6 +47,13 @@ final class CreditGossip {
         final CreditLimit limit;
         final long receivedNanos;
 
+        // Copies from the limit. Each tick scans all entries, and would otherwise miss the cache twice for each.
+        final int partitionId;
+        final boolean isFromLeader;
+        final boolean hasRefusedKeys;
+        final float rate;
+        private final int lifetimeMillis;
+
         /** A node has about eight partners. */
         final IntSet informedNodeIds = new IntArraySet();
 
@@ -55,6 +62,11 @@ final class CreditGossip {
         Entry(CreditLimit limit, long receivedNanos) {
             this.limit = limit;
             this.receivedNanos = receivedNanos;
+            this.partitionId = limit.getPartitionId();
+            this.isFromLeader = limit.getIsFromLeader();
+            this.hasRefusedKeys = limit.getRefusedKeyHashesCount() > 0;
+            this.rate = limit.getRate();
+            this.lifetimeMillis = limit.getRemainingMillis();
             this.currentLimit = limit;
         }
 
@@ -69,7 +81,7 @@ final class CreditGossip {
         }
 
         long getRemainingMillis(long nowNanos) {
-            return limit.getRemainingMillis() - TimeUnit.NANOSECONDS.toMillis(nowNanos - receivedNanos);
+            return lifetimeMillis - TimeUnit.NANOSECONDS.toMillis(nowNanos - receivedNanos);
         }
     }
 
@@ -96,9 +108,9 @@ final class CreditGossip {
         Entry previous = findEntry(partitionId, isLeader);
         if (previous != null
                 && clock.getNanoTime() - previous.receivedNanos < REPEAT_INTERVAL_NANOS
-                && (refusedKeyHashes.isEmpty() || previous.limit.getRefusedKeyHashesCount() > 0)
-                && rate <= previous.limit.getRate() * (1 + SIGNIFICANT_CHANGE)
-                && rate >= previous.limit.getRate() * (1 - SIGNIFICANT_CHANGE)) {
+                && (refusedKeyHashes.isEmpty() || previous.hasRefusedKeys)
+                && rate <= previous.rate * (1 + SIGNIFICANT_CHANGE)
+                && rate >= previous.rate * (1 - SIGNIFICANT_CHANGE)) {
             return;
         }
         storeLimit(CreditLimit.newBuilder()
@@ -119,9 +131,8 @@ final class CreditGossip {
         entriesByKey.values().removeIf(entry -> entry.getRemainingMillis(nowNanos) <= 0);
         Int2DoubleMap rates = new Int2DoubleOpenHashMap(entriesByKey.size());
         for (Entry entry : entriesByKey.values()) {
-            int partitionId = entry.limit.getPartitionId();
-            if (isLimited(entry) && (entry.limit.getIsFromLeader() || findEntry(partitionId, true) == null)) {
-                rates.put(partitionId, entry.limit.getRate());
+            if (isLimited(entry) && (entry.isFromLeader || findEntry(entry.partitionId, true) == null)) {
+                rates.put(entry.partitionId, entry.rate);
             }
         }
         return rates;
@@ -131,8 +142,8 @@ final class CreditGossip {
     LongSet listRefusedKeys() {
         LongSet keys = new LongOpenHashSet(0);
         for (Entry entry : entriesByKey.values()) {
-            for (int index = 0; index < entry.limit.getRefusedKeyHashesCount(); index++) {
-                keys.add(combineKeyHash(entry.limit.getPartitionId(), entry.limit.getRefusedKeyHashes(index)));
+            for (int index = 0; entry.hasRefusedKeys && index < entry.limit.getRefusedKeyHashesCount(); index++) {
+                keys.add(combineKeyHash(entry.partitionId, entry.limit.getRefusedKeyHashes(index)));
             }
         }
         return keys;
@@ -155,7 +166,7 @@ final class CreditGossip {
             }
         }
         if (newEntries.size() > MAX_LIMIT_COUNT_PER_HEARTBEAT) {
-            newEntries.sort(Comparator.comparingDouble(entry -> entry.limit.getRate()));
+            newEntries.sort(Comparator.comparingDouble(entry -> entry.rate));
             newEntries = newEntries.subList(0, MAX_LIMIT_COUNT_PER_HEARTBEAT);
         }
         List<CreditLimit> limits = new ArrayList<>(newEntries.size());
@@ -188,7 +199,7 @@ final class CreditGossip {
     }
 
     private static boolean isLimited(@Nullable Entry entry) {
-        return entry != null && entry.limit.getRate() != CreditController.UNLIMITED;
+        return entry != null && entry.rate != CreditController.UNLIMITED;
     }
 
     private static int createKey(int partitionId, boolean isFromLeader) {

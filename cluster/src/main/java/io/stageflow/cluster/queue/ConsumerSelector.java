@@ -101,17 +101,19 @@ final class ConsumerSelector {
             return best;
         }
         for (ConsumerQueue partner : partnerQueues.values()) {
+            boolean hasCredit = partner.outstandingCount < partner.report.getCredits();
+            if (!hasCredit && (partner.outstandingCount <= 0 || !localQueue.equals(best))) {
+                continue;
+            }
             double costNanos = getCostNanos(partner);
             if (costNanos >= bestNanos) {
                 continue;
             }
-            if (partner.outstandingCount < partner.report.getCredits()) {
+            if (hasCredit) {
                 best = partner;
                 bestNanos = costNanos;
-            } else if (partner.outstandingCount > 0
-                    && localQueue.equals(best)
-                    && (membership.getPeerHealth().isSlow(localQueue.nodeId)
-                            || getCompletionNanos(partner) < getCompletionNanos(localQueue))) {
+            } else if (membership.getPeerHealth().isSlow(localQueue.nodeId)
+                    || getCompletionNanos(partner) < getCompletionNanos(localQueue)) {
                 best = null; // The partner returns a credit before the local queue would reach this item.
             }
         }

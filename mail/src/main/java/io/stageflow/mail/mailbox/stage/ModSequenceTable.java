@@ -258,7 +258,7 @@ final class ModSequenceTable {
                 previousValue = block.values[index];
             }
         }
-        return encoded.addAllFlagOverrides(block.flagOverrides.encodeOverrides())
-                .build();
+        block.flagOverrides.encodeOverrides().forEach(encoded::addFlagOverrides);
+        return encoded.build();
     }
 }
