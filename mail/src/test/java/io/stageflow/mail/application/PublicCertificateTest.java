@@ -54,6 +54,21 @@ class PublicCertificateTest {
     }
 
     @Test
+    void readsOneFileWithTheKeyAndTheCertificate() throws IOException {
+        writeCertificate("rsa:2048");
+        Path certificateFile = directory.resolve("certificate.pem");
+        Path keyFile = directory.resolve("key.pem");
+        String certificate = Files.readString(certificateFile);
+        String key = Files.readString(keyFile);
+        for (String content :
+                List.of(key + certificate, certificate + key, (key + certificate).replace("\n", "\r\n"))) {
+            Files.writeString(certificateFile, content);
+            Files.writeString(keyFile, content);
+            assertThat(new PublicCertificate(readSettings()).getContext()).isNotNull();
+        }
+    }
+
+    @Test
     void countsFailedHandshakesByCause() throws IOException {
         writeCertificate("rsa:2048");
         PublicCertificate certificate = new PublicCertificate(readSettings());

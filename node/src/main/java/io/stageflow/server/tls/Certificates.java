@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.util.NetUtil;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.server.config.PrivateFiles;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
@@ -64,7 +65,8 @@ public final class Certificates {
     }
 
     public static X509Certificate[] readCertificates(Path file) throws IOException {
-        try (InputStream stream = Files.newInputStream(file)) {
+        try (InputStream stream =
+                new ByteArrayInputStream(readCertificateText(file).getBytes(ISO_8859_1))) {
             X509Certificate[] certificates = CertificateFactory.getInstance("X.509")
                     .generateCertificates(stream)
                     .toArray(X509Certificate[]::new);
@@ -75,6 +77,12 @@ public final class Certificates {
         } catch (GeneralSecurityException failure) {
             throw new IOException(file + " is not a PEM certificate: " + failure.getMessage(), failure);
         }
+    }
+
+    /** Returns the content of {@code file} without its keys and parameters, which CertificateFactory rejects. */
+    public static String readCertificateText(Path file) throws IOException {
+        return Files.readString(file, ISO_8859_1)
+                .replaceAll("(?s)-----BEGIN ([A-Z0-9 ]*(?:KEY|PARAMETERS))-----.*?-----END \\1-----", "");
     }
 
     /** Adds the series with the label {@code certificate=certificateName} to the expiry gauge. */

@@ -94,7 +94,7 @@ final class ImapSourceOptions {
             return "";
         }
         Certificates.readCertificates(authorityFile);
-        return Files.readString(authorityFile);
+        return Certificates.readCertificateText(authorityFile);
     }
 
     private Function<String, String> readPasswords(boolean hasLogins) throws IOException {
