@@ -46,7 +46,9 @@ record LdapSearch(
                     consumer.andThen(result -> longerPrefixes.addAll(listLongerPrefixes(result, prefix)));
             try {
                 readPages(
-                        conditions.size() == 1 ? conditions.getFirst() : Filter.createANDFilter(conditions), collector);
+                        conditions.size() == 1 ? conditions.getFirst() : Filter.createANDFilter(conditions),
+                        isPaged ? PAGE_SIZE : 0,
+                        collector);
                 return;
             } catch (LDAPSearchException failure) {
                 if (!failure.getResultCode().equals(ResultCode.SIZE_LIMIT_EXCEEDED)) {
@@ -69,15 +71,27 @@ record LdapSearch(
         }
     }
 
-    private void readPages(Filter filter, Consumer<SearchResult> collector) throws LDAPException {
+    /** A {@code pageSize} of 0 requests no pages. OpenLDAP refuses one above its limit, so that is halved. */
+    private void readPages(Filter filter, int pageSize, Consumer<SearchResult> collector) throws LDAPException {
         SearchRequest pageRequest = request.duplicate();
         pageRequest.setFilter(filter);
         ASN1OctetString cookie = new ASN1OctetString();
         do {
-            if (isPaged) {
-                pageRequest.setControls(new SimplePagedResultsControl(PAGE_SIZE, cookie));
+            if (pageSize > 0) {
+                pageRequest.setControls(new SimplePagedResultsControl(pageSize, cookie));
             }
-            SearchResult result = connection.search(pageRequest);
+            SearchResult result;
+            try {
+                result = connection.search(pageRequest);
+            } catch (LDAPSearchException failure) {
+                if (pageSize == 0
+                        || cookie.getValueLength() > 0
+                        || !failure.getResultCode().equals(ResultCode.ADMIN_LIMIT_EXCEEDED)) {
+                    throw failure;
+                }
+                readPages(filter, pageSize / 2, collector);
+                return;
+            }
             collector.accept(result);
             SimplePagedResultsControl response = SimplePagedResultsControl.get(result);
             cookie = response == null ? new ASN1OctetString() : response.getCookie();
