@@ -45,5 +45,8 @@ The lesson: the tests of the user file were deleted with the inference of rename
 
 KB12, UF1, CO5, AG1, SC2, FB1 and LS2 now have expected failures. Those of UF1 and FB1 wire the index stage as the node does, so a fix in that wiring must change them too.
 
+Five reported defects had no entry. PC1, RP12 and RP17 now have one and a test: after a disk stall of 10 s, the compactor's pause delays a hidden copy by 39 s, and without the stall the test passes.
+Two were fixed instead: a certificate file may hold keys (RP10), and an LDAP scan halves its page size until the server accepts it, or does without pages (RP16).
+
 ZR1 did not occur in 13 schedules on three nodes, with the third node killed, isolated or cut from the repairing one, up to 10 s after the damaged node's start.
 ZO1, LS1, HU1, IL1, HP1 and KB8 are figures of real processes that lack CPU. A model would need invented costs, and would then test those.

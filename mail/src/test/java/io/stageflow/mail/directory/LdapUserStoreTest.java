@@ -387,6 +387,25 @@ class LdapUserStoreTest {
     }
 
     @Test
+    @ExpectedFailure(issue = "RP17", message = "login of a user of the main server")
+    void servesTheMainServersUsersWhileAReferredServerIsDown() throws IOException {
+        Server child = new Server("", formatUser("bob"));
+        Server parent = new Server("", formatReference("bob", child.url + "/cn=bob,o=test"));
+        try (TestProcess _ = parent.startProcess()) {
+            StoredDirectory directory = openDirectory(List.of(parent.url), List.of(child.url), "o=test");
+            try (TestProcess _ = child.startProcess()) {
+                awaitScan(child.url);
+            }
+            assertThatCode(() -> directory
+                            .authenticate("ann@a.test", "secret")
+                            .join()
+                            .orElseThrow())
+                    .as("login of a user of the main server")
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
     void expandsAReferredGroupWithAMemberOnTheMainServer() throws IOException {
         Server child = new Server(
                 "",
@@ -614,10 +633,11 @@ class LdapUserStoreTest {
         }
     }
 
-    @Test
-    void readsMoreEntriesThanTheSizeLimitOfOneSearch() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "sizelimit size.pr=100", "sizelimit size.prtotal=disabled"})
+    void readsMoreEntriesThanTheSizeLimitOfOneSearch(String directive) throws IOException {
         Server server = new Server(
-                "",
+                directive,
                 IntStream.range(0, 600)
                         .mapToObj(index -> formatUser("u" + index, "mailLocalAddress: all@a.test"))
                         .toArray(String[]::new));

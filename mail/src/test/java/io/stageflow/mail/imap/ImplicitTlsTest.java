@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.net.IpRange;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.HexFormat;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,23 @@ class ImplicitTlsTest {
             Client client = createTlsClient(socket);
             assertThat(client.readUntil("* OK")).contains("AUTH=PLAIN").doesNotContain("LOGINDISABLED");
             assertThat(client.tryCommand(LOGIN_COMMAND)).startsWith("tag OK");
+        }
+    }
+
+    /** The header is of version 2, from 192.0.2.1, and has the SSL field of a client that used TLS. */
+    @Test
+    @ExpectedFailure(issue = "RP12", message = "login through a load balancer that terminates TLS")
+    void acceptsAPasswordThatALoadBalancerReceivedOverTls(@TempDir Path directory) throws IOException {
+        try (ImapFixture fixture = new ImapFixture(directory, IpRange.fromAddress(LOOPBACK));
+                Socket socket = new Socket(LOOPBACK, fixture.getPort())) {
+            socket.getOutputStream()
+                    .write(HexFormat.of()
+                            .parseHex("0d0a0d0a000d0a515549540a21110014c0000201c00002029c4003e12000050100000000"));
+            Client client = new Client(socket);
+            client.readUntil("* OK");
+            assertThat(client.tryCommand(LOGIN_COMMAND))
+                    .as("login through a load balancer that terminates TLS")
+                    .startsWith("tag OK");
         }
     }
 

@@ -6,6 +6,7 @@ import io.stageflow.cluster.ClusterNode;
 import io.stageflow.core.graph.BodyUnreadableException;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,26 @@ class UnreadableOnlyCopyTest {
         cluster.waitUntil(() -> holder.getNode().getLog().isEvacuated());
 
         cluster.assertReadable(elements);
+    }
+
+    /** Only a round of the compactor recovers hidden batches, and its pause is four times the previous round. */
+    @Test
+    @ExpectedFailure(issue = "PC1", message = "time from the end of the read error to the recovery")
+    void drainedNodeRecoversTheCopySoonAfterASlowRound() {
+        startReadError(/* hasIndexGap= */ true);
+        drainHolder();
+        holder.setDiskStalled(true);
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+        holder.setDiskStalled(false);
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+
+        holder.getDisk().endReadErrors();
+        long startNanos = cluster.simulation.getNanoTime();
+        cluster.waitUntil(() -> cluster.hasBodyBytes(2, elements.getFirst().requestId()));
+
+        assertThat(Duration.ofNanos(cluster.simulation.getNanoTime() - startNanos))
+                .as("time from the end of the read error to the recovery")
+                .isLessThan(Duration.ofSeconds(15));
     }
 
     private void hideCopyAndCorruptPartner() {
