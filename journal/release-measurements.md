@@ -16,7 +16,7 @@ more than 10%, which makes those runs invalid.
 ## Bad day
 
 Ten times peak for 10 minutes. Twelve of 300 nodes, or two of 16, run at 10% speed. The large run followed its `carabao-day`, after a
-warm-up of 130 s. Goodput can exceed the peak because [indexing is postponed](../docs/smtp.md#long-overloads).
+warm-up of 130 s. Goodput can exceed the peak because [indexing is postponed](../docs/search.md#under-overload).
 
 | | 300 nodes | 16 nodes, run 1 | Run 2 | Run 3 |
 |---|---|---|---|---|
