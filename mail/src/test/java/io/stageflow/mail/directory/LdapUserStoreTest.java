@@ -392,8 +392,9 @@ class LdapUserStoreTest {
         Server child = new Server("", formatUser("bob"));
         Server parent = new Server("", formatReference("bob", child.url + "/cn=bob,o=test"));
         try (TestProcess _ = parent.startProcess()) {
-            StoredDirectory directory = openDirectory(List.of(parent.url), List.of(child.url), "o=test");
+            StoredDirectory directory;
             try (TestProcess _ = child.startProcess()) {
+                directory = openDirectory(List.of(parent.url), List.of(child.url), "o=test");
                 awaitScan(child.url);
             }
             assertThatCode(() -> directory
