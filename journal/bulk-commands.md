@@ -64,6 +64,24 @@ Each cell has the medians of three consecutive series, in ms; a series is three 
 
 The four searches held on 2,000 messages. On 100,000, those of header fields were 14-64 times faster than Dovecot's; those of bodies ran only before, at 35 and 500 times.
 
+### Repeated on b5e4a48b
+
+The same setup and method, on a busy host. Steal time was mostly under 2%, and up to 37% in one sample of 20 s. No change had aimed at these rows. Bold misses twice Dovecot's time plus 5 ms in that series.
+
+| Task | 2,000 | Dovecot | 100,000 | Dovecot |
+|---|---|---|---|---|
+| Download all | **55**; 44; 40 | 18; 21; 18 | 1,732; 1,632; 1,666 | 1,032; 929; 1,040 |
+| `COPY` | **69**; 40; 43 | 21; 22; 22 | **255**; 184; 199 | 97; 98; 118 |
+| `MOVE` | **65**; 45; 42 | 30; 29; 29 | 241; 179; 204 | 162; 155; 187 |
+| `EXPUNGE` | **29; 22; 27** | 7.7; 7.1; 6.8 | **189; 134; 149** | 34; 33; 34 |
+| 300 times `APPEND` | **875; 597; 518** | 251; 236; 256 | **765; 479**; 480 | 238; 216; 266 |
+| `SEARCH BODY`, one word | 7.4; 8.9; 3.7 | 95; 103; 94 | 17; 6.6; 6.0 | 6,531; 4,971; 5,229 |
+| Two common words | 11; 6.8; 5.9 | 100; 92; 99 | 135; 109; 120 | 6,040; 4,804; 5,264 |
+| `SEARCH SUBJECT` | 8.7; 5.8; 3.3 | 5.2; 5.2; 5.3 | 10; 5.0; 5.4 | 260; 312; 324 |
+| `SEARCH FROM` | 6.6; 4.1; 3.4 | 6.0; 5.9; 6.0 | 4.5; 5.2; 3.9 | 376; 342; 372 |
+
+The other nine rows held in all six series. `EXPUNGE` always misses, and `APPEND` in five of six. `COPY` holds once the nodes are warm, with a margin of 8-17%, where it missed above. No further design was built.
+
 ## What stands in the way
 
 | Miss | Measurement | What would remove it |

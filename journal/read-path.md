@@ -103,6 +103,32 @@ A profile at 160 messages/s with 60 mailboxes, on tmpfs, has no large item left:
 
 So TLS logins are not worth work, and a stored `ENVELOPE` would save at most 5%. In the bad day on 300 nodes, a quarter of the CPU of sessions and queries indexed recent mail for searches, a seventh served queries, and 8% was parking threads.
 
+### With steps of a minute and a control
+
+b131c722 and b4d3e84c under one generator, three clusters of each side by side on a 32-core AMD EPYC virtual machine, with five CPUs each and data on its disk. There were 500 mailboxes, one of 100,000 messages.
+
+    bench provider-day --nodes 3 --zones 3 --hosts 127.0.0.1 --base-port P --pin --heap-mib 1024 --warm-up 60s --check-one-in 10 --rate R --node-build DIR
+
+The control needs `--hosts` and `--zones`, so that the generator writes the nodes' configuration itself. The fill now takes 150 s, and a search from `--rate` starts with steps of 10%.
+
+| Steal time 0.06% | b4d3e84c | b131c722 |
+|---|---|---|
+| First rate | 15; 20; 26 | 230; 280; 340 |
+| Highest step that passed, messages/s on two cores | 29.2; 32.2; 23.6 | 253; 231; 232 |
+| The next step; its IMAP p99 in ms | 32; 210. 35; 382. 26; 219 | 278; 231. 255; 280. 255; 222 |
+| Cores per million idle sessions | 16.6, the median of the third cluster's three rounds | 0.6; 0.4; 0.6, each cluster's last complete round. Two earlier rounds were negative |
+| **Messages/s per surviving core, after that charge** | 14; 16; 12 | **125; 115; 115** |
+
+That is eight times the control at the median, and above 100 in all three. The p99 of commands ended every search. It is no gain over the runs above, whose steps were shorter and whose host differed.
+
+A second round, with the builds on each other's CPUs, had **21% of steal time**. All its clusters failed their first four steps, with acknowledgments of seconds in most. They then passed 79 per core, and the controls 10.
+No search went back above a step that had failed, so those are lower bounds.
+
+What still differs from the definition:
+
+- Each round was ended after 835 s. Only one cluster finished its idle windows, so the charge was calculated from the printed windows, and from the offered instead of the accepted rate. No figure here has a verdict of the history check.
+- The page cache was not limited, so reads are warmer than a provider's.
+
 ## The simulation did not find a stale read
 
 The planted bug accepts any answer of a witness. Under pauses and one-way and flapping partitions, **none of 20 seeds failed**: a resumed leader reads its successor's heartbeats before any query,
