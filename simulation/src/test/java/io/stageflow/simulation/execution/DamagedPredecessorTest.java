@@ -2,6 +2,7 @@ package io.stageflow.simulation.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.log.StreamGaps;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
@@ -17,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DamagedPredecessorTest {
     /** Of a segment and of each of its entries. */
@@ -103,6 +106,42 @@ class DamagedPredecessorTest {
         assertThat(cluster.appliedItems).containsExactlyInAnyOrder(1, 3);
     }
 
+    /** A takeover waits a minute before it gives up such a record. */
+    @Test
+    void recordWithTwoDamagedCopiesIsListedBeforeItIsGivenUp() {
+        StageCluster cluster = storeUndeliveredRequest();
+
+        restartWithDamage(cluster, machine -> StreamChangeTest.damageBody(machine, createBody(1)));
+
+        assertThat(listLostRanges(cluster))
+                .singleElement()
+                .matches(gaps -> gaps.sequences().contains(1));
+        cluster.simulation.advanceTime(Duration.ofMinutes(2));
+        assertThat(listLostRanges(cluster))
+                .singleElement()
+                .matches(gaps -> gaps.sequences().contains(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void lastRecordWithOneDamagedAndOneWipedCopyIsListed(int wipedIndex) {
+        StageCluster cluster = storeUndeliveredRequest();
+        AtomicInteger holderCount = new AtomicInteger();
+
+        restartWithDamage(cluster, machine -> {
+            boolean hasCopy = StreamChangeTest.damageBody(machine, createBody(1));
+            if (hasCopy && holderCount.getAndIncrement() == wipedIndex) {
+                machine.wipeStorage();
+            }
+            return hasCopy;
+        });
+        cluster.simulation.advanceTime(Duration.ofMinutes(2));
+
+        assertThat(listLostRanges(cluster))
+                .as("lost ranges after damage and a wipe")
+                .anyMatch(gaps -> gaps.sequences().contains(1));
+    }
+
     @Test
     void damageInTheLastCommitLosesNoOtherRecordOfItsBatch() {
         StageCluster cluster = storeBatchInLastCommit();
@@ -138,6 +177,19 @@ class DamagedPredecessorTest {
         assertThat(lostRanges)
                 .as("lost ranges after damage to the last commit")
                 .anyMatch(gaps -> gaps.sequences().contains(3));
+    }
+
+    /** Returns after the checkpoint that follows request 1, which is therefore not in the last commit. */
+    private static StageCluster storeUndeliveredRequest() {
+        StageCluster cluster = new StageCluster(3);
+        StreamChangeTest.holdRequests(cluster);
+        cluster.simulation.awaitResult(commitRequest(cluster, cluster.openSession(0), 1));
+        cluster.simulation.advanceTime(Duration.ofSeconds(3));
+        return cluster;
+    }
+
+    private static List<StreamGaps> listLostRanges(StageCluster cluster) {
+        return cluster.simulation.awaitResult(cluster.startCall(0, ClusterNode::listStreamGaps));
     }
 
     /** Returns when requests 2 and 3, which share a batch, have just been acknowledged. */

@@ -59,7 +59,7 @@ public final class StreamScanner implements StreamRecovery {
     private final ReleaseSender releases;
     private final Map<RecordLocation, Long> lossNanosByLocation = new HashMap<>();
 
-    /** The records at which a read error has stopped a takeover on this node. Some may have finished since. */
+    /** The records at which a read error or damage has stopped a takeover on this node. Some may be finished. */
     private final Set<MessageId> unreadableMessageIds = new LinkedHashSet<>();
 
     private List<Integer> partnerIds;
@@ -293,7 +293,7 @@ public final class StreamScanner implements StreamRecovery {
             if (hasIndexGap) {
                 requireDurableRecords(stream, records.keySet());
             }
-            detectLostPredecessor(stream, records);
+            detectLostRecords(stream, records);
         }
         if (stream.hasLostPair && isSealed) {
             // A missing predecessor may have been acknowledged and then lost, so its successors are delivered, in
@@ -358,9 +358,12 @@ public final class StreamScanner implements StreamRecovery {
     }
 
     /** The scan of a sealed stream lists each unfinished record of a complete pair, unless both copies are gone. */
-    private static void detectLostPredecessor(KnownStream stream, Map<Long, ScannedRecord> records) {
-        for (ScannedRecord record : records.values()) {
-            long sequence = record.predecessorSequence;
+    private static void detectLostRecords(KnownStream stream, Map<Long, ScannedRecord> records) {
+        Set<Long> sequences = new TreeSet<>();
+        records.values().forEach(record -> sequences.add(record.predecessorSequence));
+        stream.corruptLocations.forEach(
+                location -> sequences.add(location.messageId().sequence()));
+        for (long sequence : sequences) {
             if (!stream.hasLostPair
                     && stream.durableSequences.contains(sequence)
                     && !stream.checkpoint.contains(sequence)
@@ -412,7 +415,10 @@ public final class StreamScanner implements StreamRecovery {
             KnownStream stream = context.streams().getStream(getMessageId().streamId());
             if (!hasTwoCopies) {
                 stream.corruptLocations.add(bestLocation);
-            } else if (isStreamSealed
+                return;
+            }
+            addUnreadableRecord(getMessageId());
+            if (isStreamSealed
                     && context.getNanoTime()
                                     - lossNanosByLocation.computeIfAbsent(bestLocation, _ -> context.getNanoTime())
                             >= MIN_LOSS_DURATION.toNanos()) {
