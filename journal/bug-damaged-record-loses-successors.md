@@ -46,3 +46,16 @@ a successor in the same commit is not delivered. `.recordWithTwoDamagedCopiesInT
 
 **Cost.** A scan makes twice as many index seeks. The intact records of a torn batch, which got no reply, can now be delivered. Compacting a segment with such
 copies scans the whole index once.
+
+## A record without a successor
+
+**Found by** a history that damaged both copies of 40 undelivered messages and killed their writer. `list-lost` named 32, and a takeover still waited for the others.
+
+| Case | Cause | Fix |
+|---|---|---|
+| Two damaged copies are not listed for a minute | The takeover waits that long for a disk that returns wrong bytes, and only read errors were listed meanwhile | It lists these too |
+| One damaged and one wiped copy are never listed; found by reading, after the first | The scan took the only copy for an incomplete pair. Only a successor made it ask whether the writer had seen a complete one | It also asks for each record that it has found corrupt |
+
+**Tests.** `DamagedPredecessorTest.recordWithTwoDamagedCopiesIsListedBeforeItIsGivenUp` and `.lastRecordWithOneDamagedAndOneWipedCopyIsListed`. Both failed first.
+
+**Not covered, from reading.** The second fix needs the writer's next heartbeat or checkpoint, like a pipelined successor.
