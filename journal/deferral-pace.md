@@ -126,3 +126,7 @@ The cap of the index played no part, because nearly all mail had a summary and t
 The worst minute was the 14th, shortly before a sample showed 30% of steal. That does not clear the product: in minutes 52 to 58, merges and compactions also took 8 to 31 of a node's 170 ms/s, and legitimate mail alone nearly fills such a node.
 One sample reported an unindexed item of 1,956 s. Separate samples every 2 s saw one age of 138 s, and none other above 45 s. Both probably followed a change of leader, which is not confirmed.
 The row needs a repetition on a quiet host, with larger nodes and as a `surge`.
+
+### On separate machines
+
+Question, written before the run: goodput followed the shared host's steal time. Does the hour hold when each node has a machine of its own? The disks allow nodes of only a fifth of a core.
