@@ -53,7 +53,9 @@ was the first to have a rename delivered to an empty mailbox, and so did a remov
 A check per alias would be a million reads for a million aliases, so it reads each bucket once. With 500,000 users and a registry in memory, one run each, it added 0.4 s to a first start and 0.1 s to a reload.
 With an alias for each user, it added 3.5 s and 0.4 s.
 
-One case stays open (RN1): the hash changes again before any node has recorded the rename. The former queue of unrecorded versions covered that.
+A restored test found one more case (RN1): the hash changes again before any node has recorded the rename. The former queue of unrecorded versions had covered that.
+Ignoring the hash altogether made every successor who inherits an address as an alias wait, which a test forbids. So a node ignores it only if it has loaded a version that it could not record.
+If a node that never had the intermediate version records first, it sees the same input as for a successor, and the line receives mail in an empty mailbox until the other node reports. Ids avoid that.
 
 ## Rolling upgrade
 

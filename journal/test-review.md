@@ -9,7 +9,7 @@ then relaxed, so each commit was also searched for removed assertions that neith
 | Test | What was lost | Result |
 |---|---|---|
 | `MailboxContinuityTest` | Renames on a joining node, and other forms of a domain | **Two cases failed**: mail went to an empty mailbox. [Fixed](account-ids.md#renames-that-a-node-has-not-seen) |
-| `UserFileBacklogTest` | A rename and a new hash while the registry is unreachable | **Fails** (RN1) |
+| `UserFileBacklogTest` | A rename and a new hash while the registry is unreachable | **Failed** (RN1, [fixed](account-ids.md#renames-that-a-node-has-not-seen)) |
 | `UserFileRollbackTest`, `UserFileOrderTest`, `UserFileAccountsTest` | Rollbacks of a rename, a detach after a rename, and a user who is added during the upgrade | Pass, with the operator's decision where a line now waits |
 | `UserFileModelTest` | Isolated nodes | 103 seeds pass, of which the build runs 23. The model still has no rename without an id, and no bound on waiting before a decision |
 | `EvictionTest` | Three of six partitions in the replay | Pass |

@@ -95,10 +95,13 @@ record UserFileChanges(FileAccounts accounts, @Nullable UserIndex previous, long
         });
     }
 
-    /** A new line waits if it has another form of a removed user's domain, or that user's hash and alias. */
+    /**
+     * A new line waits if it has another form of a removed user's domain, or that user's hash and alias. The alias
+     * suffices if a version between {@code stored} and {@code index} may have had the hash.
+     */
     private void reportPossibleRenames(UserIndex stored, DirectoryEntry removedUser, long epoch) {
         accounts.updateUsers(
-                streamPossibleNewLines(removedUser)
+                streamPossibleNewLines(stored, removedUser)
                         .filter(line -> lacksId(line) && stored.findUser(line.getAddress()) == null),
                 line -> accounts.reportPossibleOwner(line, epoch, findLastMailbox(removedUser)));
     }
@@ -110,14 +113,17 @@ record UserFileChanges(FileAccounts accounts, @Nullable UserIndex previous, long
                 .orElse(user.getAddress());
     }
 
-    private Stream<DirectoryEntry> streamPossibleNewLines(DirectoryEntry removedUser) {
+    private Stream<DirectoryEntry> streamPossibleNewLines(UserIndex stored, DirectoryEntry removedUser) {
+        boolean hasSkippedVersion =
+                index.getSummary().getGeneration() > stored.getSummary().getGeneration() + 1;
         return UserDirectory.listSpellings(removedUser.getAddress()).stream()
                 .flatMap(address -> Stream.ofNullable(index.findEntry(address)))
                 .flatMap(entry -> entry.getTargetsCount() == 0
                         ? Stream.of(entry)
                         : Stream.ofNullable(index.findUser(entry.getTargets(0)))
                                 .filter(target -> entry.getTargetsCount() == 1
-                                        && target.getPasswordHash().equals(removedUser.getPasswordHash())));
+                                        && (hasSkippedVersion
+                                                || target.getPasswordHash().equals(removedUser.getPasswordHash()))));
     }
 
     private Optional<String> findPreviousMailbox(DirectoryEntry user) {

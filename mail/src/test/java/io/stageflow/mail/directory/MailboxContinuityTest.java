@@ -4,7 +4,6 @@ import static io.stageflow.mail.directory.TestNode.formatUser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.directory.UserFileStatus.WaitingUser;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -124,7 +123,6 @@ class MailboxContinuityTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "RN1", message = "waiting users after a rename and a new hash")
     void keepsARenameWhoseHashChangesBeforeItIsRecorded() throws IOException {
         TestNode node = startNode(formatUser(BOB, "first"));
         cluster.deliverMessage(BOB);
