@@ -33,9 +33,6 @@ public final class ControlSettings {
     /** The most by which idle CPU time extends that target. journal/idle-cpu.md. */
     public static final long MAX_IDLE_CPU_ALLOWANCE_NANOS = 100_000_000;
 
-    /** The extension of that target while a lasting overload refuses high priorities. journal/idle-cpu.md. */
-    public static final long HEAVY_OVERLOAD_ALLOWANCE_NANOS = 50_000_000;
-
     /** How often a request waits for an event loop until it is stored, at most. journal/admission-cutoff.md. */
     public static final int QUEUE_VISIT_COUNT = 10;
 

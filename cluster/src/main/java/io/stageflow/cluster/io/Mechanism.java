@@ -68,11 +68,6 @@ public enum Mechanism {
      */
     IDLE_CPU_ALLOWANCE,
     /**
-     * Disabled: a node that refuses good senders for seconds admits no longer queue. That costs up to a tenth of its
-     * goodput, but IMAP responses come 10 ms sooner. See {@code journal/idle-cpu.md}.
-     */
-    HEAVY_OVERLOAD_ALLOWANCE,
-    /**
      * Disabled: memory outside the Java heap stays on small pages. That costs up to 4% of the CPU, and saves at most an
      * eighth of that memory. See {@code journal/front-end-cost.md}.
      */

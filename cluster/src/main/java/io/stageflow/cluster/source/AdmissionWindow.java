@@ -98,9 +98,6 @@ final class AdmissionWindow {
         monitor = environment.getLoadMonitor();
         isOverloadBatchingEnabled = environment.isEnabled(Mechanism.OVERLOAD_BATCHING);
         isIdleCpuAllowanceEnabled = environment.isEnabled(Mechanism.IDLE_CPU_ALLOWANCE);
-        if (environment.isEnabled(Mechanism.HEAVY_OVERLOAD_ALLOWANCE)) {
-            controller.setHeavyOverloadAllowance(ControlSettings.HEAVY_OVERLOAD_ALLOWANCE_NANOS);
-        }
         intervalStartNanos = clock.getNanoTime();
         lastTickNanos = intervalStartNanos;
         Metrics metrics = environment.getMetrics();

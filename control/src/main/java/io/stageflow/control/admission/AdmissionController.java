@@ -1,7 +1,6 @@
 package io.stageflow.control.admission;
 
 import static io.stageflow.control.ControlSettings.APPEND_INTERVAL;
-import static io.stageflow.control.ControlSettings.COLD_SLOWDOWN;
 import static io.stageflow.control.ControlSettings.CUTOFF_GAIN;
 import static io.stageflow.control.ControlSettings.CYCLES_PER_REQUEST;
 import static io.stageflow.control.ControlSettings.INITIAL_WINDOW_SIZE;
@@ -14,7 +13,6 @@ import static io.stageflow.control.ControlSettings.QUEUE_VISIT_COUNT;
 import static io.stageflow.control.ControlSettings.STARVATION_DELAY_NANOS;
 import static io.stageflow.control.ControlSettings.TARGET_LATENCY_NANOS;
 
-import io.stageflow.control.load.Hysteresis;
 import io.stageflow.control.load.NodeLoad;
 
 /**
@@ -51,15 +49,6 @@ public final class AdmissionController {
     private static final double DEFERRED_PRESSURE_GAIN = 5;
     private static final double MEMORY_TICK_COUNT = 60e9 / LOAD_TICK_NANOS;
 
-    /** From this base, the window holds no low priority that a longer queue could put before a higher one. */
-    private static final double HEAVY_OVERLOAD_BASE = 1.25;
-
-    /** A slow second in a storm raises the base as far, but not for this long. */
-    private static final int HEAVY_OVERLOAD_TICK_COUNT = (int) (3e9 / LOAD_TICK_NANOS);
-
-    private final Hysteresis heavyOverloadFlag =
-            new Hysteresis(HEAVY_OVERLOAD_TICK_COUNT, HEAVY_OVERLOAD_TICK_COUNT, HEAVY_OVERLOAD_TICK_COUNT);
-
     private volatile double windowSize = INITIAL_WINDOW_SIZE;
     private volatile double baseCutoff;
     private volatile double maxRefusedPriority;
@@ -81,8 +70,6 @@ public final class AdmissionController {
     private long appendIntervalNanos = APPEND_INTERVAL.toNanos();
     private double slowdown = 1;
     private long idleCpuAllowanceNanos;
-    private double heavyOverloadAllowanceNanos;
-    private double heavyOverloadLevel;
     private double storeSumNanos;
     private double latencySumNanos;
     private double completionCount;
@@ -153,11 +140,6 @@ public final class AdmissionController {
         idleCpuAllowanceNanos = allowanceNanos;
     }
 
-    /** Extends the target while high priorities are refused for seconds. A longer queue makes batches larger. */
-    public void setHeavyOverloadAllowance(long allowanceNanos) {
-        heavyOverloadAllowanceNanos = (double) allowanceNanos;
-    }
-
     /** Sets the requests in flight whose body is complete. The others may never complete. */
     public void setCommittedCount(int committedCount) {
         this.committedCount = committedCount;
@@ -189,7 +171,6 @@ public final class AdmissionController {
      * @param deferredPressure 0 while the deferred stages may wait or keep up, and 1 when admission must stop for them
      */
     public void endTick(NodeLoad load, int inFlightCount, long blockingNanos, double deferredPressure) {
-        updateHeavyOverloadLevel();
         targetLatencyNanos = computeTargetNanos(load, blockingNanos, deferredPressure);
         double latencyPressure = latencySumNanos / (completionCount + 1) / targetLatencyNanos;
         meanInFlightCount += LOAD_SMOOTHING * (inFlightCount - meanInFlightCount);
@@ -206,15 +187,6 @@ public final class AdmissionController {
         latencySumNanos *= 1 - LOAD_SMOOTHING;
         storeSumNanos *= 1 - LOAD_SMOOTHING;
         completionCount *= 1 - LOAD_SMOOTHING;
-    }
-
-    /** The level rises gradually, because a step of the window admits a burst of connections. A cold node has none. */
-    private void updateHeavyOverloadLevel() {
-        heavyOverloadFlag.recordTick(baseCutoff >= HEAVY_OVERLOAD_BASE && slowdown < COLD_SLOWDOWN / 2, 1);
-        // Once the base is below 1, the next surge would find a window that admits too many connections at once.
-        heavyOverloadLevel = heavyOverloadFlag.isSet() && baseCutoff >= 1
-                ? Math.min(1, heavyOverloadLevel + 0.5 / HEAVY_OVERLOAD_TICK_COUNT)
-                : 0;
     }
 
     /**
@@ -235,7 +207,6 @@ public final class AdmissionController {
         double networkNanos = Math.clamp(unexplainedNanos, 0, maxNetworkNanos);
         double queueNanos = TARGET_LATENCY_NANOS * (slowdown + Math.min(1, baseCutoff) / 2)
                 + (double) idleCpuAllowanceNanos
-                + heavyOverloadLevel * heavyOverloadAllowanceNanos
                 + Math.min(networkNanos, 2.0 * TARGET_LATENCY_NANOS);
         // Halving the queue leaves a deferred stage all the CPU that it can use. A shorter one would leave it idle.
         return queueNanos * Math.max(0.5, 1 - DEFERRED_PRESSURE_GAIN * deferredPressure)

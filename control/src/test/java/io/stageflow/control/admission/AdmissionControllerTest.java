@@ -39,19 +39,6 @@ class AdmissionControllerTest {
     }
 
     @Test
-    void extendsTheTargetOnlyWhileAWarmNodeRefusesHighPriorities() {
-        long allowanceNanos = 50_000_000;
-        controller.setHeavyOverloadAllowance(allowanceNanos);
-        runQueue(1, 2);
-        assertThat(controller.getTargetLatencyNanos()).isEqualTo(1.5 * TARGET_LATENCY_NANOS + allowanceNanos);
-        runQueue(1, 1);
-        assertThat(controller.getTargetLatencyNanos()).isLessThanOrEqualTo(1.5 * TARGET_LATENCY_NANOS);
-        controller.setSlowdown(3);
-        runQueue(1, 2);
-        assertThat(controller.getTargetLatencyNanos()).isEqualTo(3.5 * TARGET_LATENCY_NANOS);
-    }
-
-    @Test
     void givesAPriorityNothingWhileAHigherOneIsRefused() {
         runQueue(1, 1, 1.25);
         assertThat(runQueue(1, 1, 1.25)).isZero();
