@@ -72,7 +72,7 @@ A second measurement had eight such clusters, four at a time, with 90 s of warm-
 
 Seven of the eight clusters gained with either. The gain exceeds that of the utilization, presumably through larger batches. **It may be overstated**: a connection lasts longer than a window, so none of them is a steady state.
 
-A later run on 300 nodes had an IMAP p99 of 324 ms and 5.8% of idle time, so a heavy overload now gets 50 ms (`heavy_overload_allowance`). The measurement above is of a constant extension, not of this rule.
+A later run on 300 nodes had an IMAP p99 of 324 ms and 5.8% of idle time, so 48ae5ff0 gave a heavy overload 50 ms. The measurement above is of a constant extension, not of this rule.
 
 | Rule | `ClosedLoopTest` |
 |---|---|
@@ -82,3 +82,6 @@ A later run on 300 nodes had an IMAP p99 of 324 ms and 5.8% of idle time, so a h
 | **The same, and none once the base is below 1** | Passes. The square wave passes for ten of ten lengths, and for nine without the allowance |
 
 In that run the base was below 1 in 0.4% of the samples, by an estimate from the gauges, so the allowance should apply for most of an overload.
+
+**On 300 nodes it gained nothing, and the commit "Remove the allowance of a heavy overload" took it out again.** Goodput was 103,564/s with it and 105,316 without, in consecutive runs on the same machines. IMAP's p99 rose from 352 to 446 ms,
+and that of acknowledgments from 463 to 541. The windows of 9 s had presumably measured a queue that was filling.
