@@ -45,7 +45,7 @@ The allowance therefore ends when a node refuses more requests than it completes
 | 3 | 2,760; 2,756 | 2,988; 3,052 | 1.09 | 92%; 96% | 1% |
 
 **The gain is about 7%, which is less than the range of the clusters without it.** Utilization rose by 3 points. The compilers still took 11-27% of the CPU. In runs 2 and 3, the p99 of acknowledgments went from 317-421 to 239-481 ms, and that of IMAP from 187-231 to 161-231.
-Larger nodes were not measured. `disabled_mechanisms=idle_cpu_allowance` turns it off.
+[Six-core nodes](multi-core-nodes.md#the-allowance-for-idle-cpu-time-on-six-cores) gain nothing measurable, and acknowledge later. `disabled_mechanisms=idle_cpu_allowance` turns it off.
 
 ## A heavy overload
 

@@ -290,3 +290,50 @@ Without the compilers, a message takes about 840 µs on six cores and 630 on one
 
 Part of that difference may be the machine's. One-core nodes of one variant reached 959 per core beside five other clusters, and 1,369 beside the six-core cluster, probably because virtual CPUs share cores and caches.
 The next measurement should compare three six-core nodes with eighteen one-core nodes on the same CPUs, with the generator on another machine.
+
+## The allowance for idle CPU time on six cores
+
+[`idle_cpu_allowance`](idle-cpu.md) adds up to 100 ms to the admission target while a node refuses mail with CPU idle. Six-core nodes always have idle time, and a similar extension gave them an acknowledgment p99 of 1,351 ms.
+**With the allowance they stay within the limit of 1 s, at 704-839 ms, but gain nothing measurable. They reach 63% of one-core nodes per core, against a required 95%.**
+
+`bench peak --nodes 3 --pin --node-cores C --warm-up 120s --duration 30s --check-one-in 997`, ended after its figure and therefore without a verdict. "Off" adds `--set disabled_mechanisms=idle_cpu_allowance`.
+Six-core nodes had 4 GiB of heap, and one-core nodes 1 GiB. Each letter is a new 32-core EPYC virtual machine, whose memory was filled and freed first. **The data was on tmpfs**, so the rates are only for comparison.
+The build still had the extension for a heavy overload, in all runs. Idle time and steal are those of the nodes' CPUs in `/proc/stat`.
+
+| Machine, in run order | Cores | Allowance | Messages/s per core | Idle | Steal | Refused per delivered | Acknowledgment p50; p99, ms | IMAP p99, ms | Generator: CPUs; p99 of its lag, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| A | 6 | On | 1,019 | 10.5% | 4.3% | 0.06 | 143; 839 | 168 | 9.5 of 14; 17 |
+| A | 6 | Off | 1,057 | 12.5% | 0.1% | 0.10 | 65; 362 | 98 | 9.5 of 14; 6 |
+| B | 6 | Off | 728 | 14.7% | 21% | 0.07 | 95; 497 | 139 | 7.0 of 9; 92 |
+| B, started with the row above | 1 | Off | 857 | 7.5% | 12% | 0.03 | 79; 262 | 179 | 1.4 of 2; 50 |
+| B | 6 | On | 752 | 11.9% | 22% | 0.12 | 199; 704 | 292 | 7.2 of 9; 380 |
+| B, started with the row above | 1 | On | 1,111 | 6.9% | 1.8% | 0.13 | 100; 458 | 211 | 1.6 of 2; 41 |
+| C | 6 | On | **1,047** | 10.3% | 0.2% | 0.08 | 145; 819 | 169 | 8.2 of 9; 65 |
+| C, started with the row above | 1 | On | **1,672** | 4.3% | 0 | 0.11 | 142; 618 | 236 | 1.6 of 2; 23 |
+
+- On against off is 0.96 on A, where only the first run had steal, and 1.03 on B. The allowance removes 2-3 points of idle time, and doubles the median acknowledgment.
+- The margin to the limit is small. Single seconds had a p99 of 1,036-1,171 ms in all three six-core runs with the allowance, and at most 872 ms without it.
+- On A and C, `admission_target_delay_seconds` had a mean of 290-296 ms and a maximum of 656-760 with the allowance. Without it, A had 125 and 201. That difference exceeds the allowance's 100 ms. The target also grows with
+  the time to store a request and with waits for blocking stages, which a longer queue may lengthen. That was not traced.
+- B's ratios, 85% without and 68% with the allowance, are void: the host took more from the six-core nodes than from the others.
+- **C's ratio favours the one-core nodes.** `bench peak` waits for the compilers, so their measurement began 90 s later, when the six-core cluster had stopped. While both ran, they delivered about 1,340 messages/s per core
+  against 1,035, which gives 77%, but they were still compiling and their rate was rising. Their peak is also 9% above their goodput, because a shrinking index backlog is credited.
+
+Dividing the allowance by the node's whole cores leaves small nodes as they are, and takes a few lines in `IdleCpuAllowance`. It was not measured and is not built in, since the limit holds.
+On six-core nodes, `disabled_mechanisms=idle_cpu_allowance` gave the shorter waits at the same peak.
+
+Eight cores were not run. The generator needs 0.44-0.52 CPUs per 1,000 messages/s, so about 25,000 a second need 11-13 CPUs, and three such nodes leave 8. That figure still needs separate machines.
+
+### What stands in the way of 95%
+
+The cost of a message does, more than idle time. Without any idle time, C's six-core nodes would reach 71%. Without the compilers, a message takes 820 µs on six cores and 545 on one.
+
+| Threads of a node on C | Six cores: running; waiting for a CPU | µs per message | One core: µs per message |
+|---|---|---|---|
+| Front ends | 1.77; 2.19 | 282 | On the event loop |
+| Event loop | 0.64; 0.21 | 102 | 330 |
+| Partitions | 0.41; 0.63 | 65 | On the event loop |
+| Workers | 0.74; 2.68 | 118 | 52 |
+
+The first three rows take 450 µs on separate threads and 330 on one. Workers take twice as long, but no profile shows whether they do the same work at both sizes, and no hardware counters were read.
+Comparing three six-core nodes with eighteen one-core nodes on the same CPUs would separate the machine's part from the design's, and has not been done.
