@@ -35,11 +35,14 @@ They therefore say nothing about power loss or speed. MinIO, Dovecot, Postfix an
 `list-lost` omitted accepted, undelivered messages that had no intact copy: for a minute with two damaged copies, and for good with a damaged and a wiped one.
 Both need two faults, and are older than repair's [discarding](bug-corrupt-single-copy.md) of such records. [Fixed](bug-damaged-record-loses-successors.md#a-record-without-a-successor) in 96751145.
 
-### A silent node after a start
+### A silent node after check-stop
 
-**Open (FS1).** On cece7314, the setup of ST4 found `check-stop` refusing all three nodes of a new cluster for 150 s, without a fault. One of 98 further starts, five at a time on shared CPUs, did the same.
-There, node 1 stopped answering its peers within 5 s of its start, and got no answers from them. Its admin API and timers still ran, and it logged no error. The others demoted it.
-No mail was sent, and no earlier build was tried.
+**Open (FS1).** On cece7314, the setup of ST4 found `check-stop` refusing all three nodes of a new cluster for 150 s, without a fault. Two of 202 further starts, five at a time on shared CPUs, did the same.
+One node logged no error, but its `transport_flushes` stopped while its backlog grew, and the others demoted it. No mail was sent.
+
+The start is incidental: the scripts poll `check-stop` then. `StopCheck.listDiskObstacles` continues with `thenCompose`, which runs on the admin API's thread if the first result is already complete.
+A build that printed each `scheduleFlush` outside the event loop showed that stack within 34 starts. By reading, the loop can then run the flush before the connection is in the queue, and a non-empty queue never schedules another.
+The remedy is `thenComposeAsync` on the event loop. It has no test yet.
 
 ### A rename with a new hash
 
@@ -52,7 +55,7 @@ Their adaptations send the admin token, and pass the confirmations and options t
 
 | Script | Result on 70801f2e |
 |---|---|
-| 73 untimed scripts | 72 passed. KB46's missed its precondition, and its replacement passed. On cece7314, which only changes admission, 72 passed, and ST4's setup met [FS1](#a-silent-node-after-a-start) |
+| 73 untimed scripts | 72 passed. KB46's missed its precondition, and its replacement passed. On cece7314, which only changes admission, 72 passed, and ST4's setup met [FS1](#a-silent-node-after-check-stop) |
 | `traffic recipients_1000` | Passed: all ordinary mail was accepted |
 | `zone_replacement` | Passed: nothing was copied |
 | `crash_while_node_is_down`, also during a replacement | Both passed, but refused 11% and 14% of the probes' mail while the hypervisor took 18% and 19% of the CPU. A repetition of the first refused 0.4%, at 16%; the cause is not established |
