@@ -113,8 +113,11 @@ public final class StopCheck {
      */
     public CompletableFuture<List<String>> listDiskObstacles(int nodeId) {
         return listObstacles(nodeId)
-                .thenCompose(obstacles ->
-                        obstacles.isEmpty() ? verifyCopies(nodeId) : CompletableFuture.completedFuture(obstacles));
+                .thenComposeAsync(
+                        obstacles -> obstacles.isEmpty()
+                                ? verifyCopies(nodeId)
+                                : CompletableFuture.completedFuture(obstacles),
+                        environment.getEventLoop());
     }
 
     private CompletableFuture<List<String>> verifyCopies(int nodeId) {
