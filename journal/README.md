@@ -21,6 +21,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [A good sender's MAIL waits instead of being refused](waiting-at-mail.md)
 - [The load on a real scanner](scanner-load.md)
 - [Sender gossip in a large cluster](sender-gossip.md)
+- [New mail goes first after a surge](recovery-after-surge.md)
 
 ## Slow nodes
 
@@ -61,6 +62,8 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Followers that store the leader's writes](copied-writes.md)
 - [Fewer frames and fsyncs per Raft entry](follower-batching.md)
 - [Stopping and restarting nodes under load](graceful-stop.md)
+- [The Debian package](debian-package.md)
+- [Code for earlier releases](earlier-releases.md)
 
 ## Storage
 
@@ -102,6 +105,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Sieve filters and outbound mail](filters.md)
 - [The change feed](change-feed.md)
 - [An import reads a Maildir or an IMAP server through one interface](import-over-imap.md)
+- [Fewer visits per IMAP command](imap-visits.md)
 
 ## Accounts and scoring
 
@@ -127,6 +131,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Summaries: one parse for the score and the index](summaries.md)
 - [The busiest partition, and lost summaries](hot-partition.md)
 - [Copying the search index](index-copies.md)
+- [The busiest partition waited for its commits](commit-priority.md)
 
 ## Capacity
 
@@ -143,6 +148,9 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [What stands in the way of cheaper replication](between-nodes.md)
 - [CPU from the connection to the 250](front-end-cost.md)
 - [Idle nodes](idle-nodes.md)
+- [Call sites that run with cold caches](cold-call-sites.md)
+- [Idle CPU time on nodes that refuse mail](idle-cpu.md)
+- [JVM options and cold lookups](jvm-options-screening.md)
 
 ## Measurement
 
@@ -175,6 +183,9 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Check of the upgrade, bulk commands, index copies and machines](check-machines-and-copies.md)
 - [Independent check of the change feed](check-change-feed.md)
 - [Check of long rounds, relays and idle nodes](check-rounds-and-idle.md)
+- [Check of mail in and out at the end of the round](check-end-of-round.md)
+- [Check of the archive, filters, feed, imports and MX deployments](check-features-and-scripts.md)
+- [Review of the test changes since b4d3e84c](test-review.md)
 
 ## Bugs
 

@@ -34,7 +34,7 @@ One simulated surge of 18 minutes, with deferral and the index on the workers:
 |---|---|---|---|---|
 | Share of peak | 89% | 73-74% | 60-69% | 69-71% |
 
-**The model is below 80% from the second minute**, when the pace begins. Real surges of 10 minutes [kept 80%](../docs/performance.md#earlier-builds). The model's index
+**The model is below 80% from the second minute**, when the pace begins. Real surges of 10 minutes [kept 80%](release-measurements.md#overload). The model's index
 has 30% of a message's cost, and its batches do not become cheaper under load. No real cluster has run an overload for more than 15 minutes.
 
 ## Why admission cannot fix it

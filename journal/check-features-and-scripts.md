@@ -37,12 +37,13 @@ Both need two faults, and are older than repair's [discarding](bug-corrupt-singl
 
 ### A silent node after check-stop
 
-**Open (FS1).** On cece7314, the setup of ST4 found `check-stop` refusing all three nodes of a new cluster for 150 s, without a fault. Two of 202 further starts, five at a time on shared CPUs, did the same.
-One node logged no error, but its `transport_flushes` stopped while its backlog grew, and the others demoted it. No mail was sent.
+**FS1, fixed.** On cece7314, the setup of ST4 found `check-stop` refusing all three nodes of a new cluster for 150 s, without a fault. Two of 202 further starts, five at a time on shared CPUs, did the same.
+There, node 1 stopped answering its peers within 5 s of its start, and got no answers from them. Its admin API and timers still ran, and it logged no error. The others demoted it.
+No mail was sent.
 
-The start is incidental: the scripts poll `check-stop` then. `StopCheck.listDiskObstacles` continues with `thenCompose`, which runs on the admin API's thread if the first result is already complete.
-A build that printed each `scheduleFlush` outside the event loop showed that stack within 34 starts. By reading, the loop can then run the flush before the connection is in the queue, and a non-empty queue never schedules another.
-The remedy is `thenComposeAsync` on the event loop. It has no test yet.
+The first guess was the new handshake. But that node's `transport_flushes` was frozen while its backlog grew, which is possible only if a frame is queued off the event loop: the flush task then runs before the connection is listed, and none follows.
+A build that logged such calls named `check-stop`. If its first future was already complete, `thenCompose` ran the second step on the admin API's thread. b4d3e84c has the same code. That step now always runs on the loop.
+The simulation has one thread and cannot show this, so it has no test.
 
 ### A rename with a new hash
 

@@ -130,3 +130,17 @@ The row needs a repetition on a quiet host, with larger nodes and as a `surge`.
 ### On separate machines
 
 Question, written before the run: goodput followed the shared host's steal time. Does the hour hold when each node has a machine of its own? The disks allow nodes of only a fifth of a core.
+
+3bd41fbe, `bench storm --nodes 5 --node-cores 0.19 --heap-mib 1024 --warm-up 5m --duration 60m`, once, on five two-core virtual machines and their disks. **The hour kept every limit, but the run failed**: IMAP's p99 was 512 ms in the peak after it, with 5.7% of steal time.
+
+| | Result | Limit |
+|---|---|---|
+| Peaks | 593; 564 a second | Within 10% |
+| Goodput of the hour; its worst 60 s | 134%; 102% of peak | 80% |
+| IMAP p99 in the hour; at the two peaks | 440 ms; 379 and **512** | 500 ms |
+| Oldest undelivered message; delivery p99 | 4.6 s; 1.9 s | 30 s |
+| Good history accepted at once; legitimate mail by its second attempt | 99.4%; 99.6% | |
+| Index complete after the storm | 11 s | 5 minutes |
+| Violations in 24,796 deliveries | 0 | |
+
+So the minute at 22% was the host's. An hour of `surge` or `bad-day`, whose mail is larger, needs more disk than these machines have, and has not run.

@@ -83,5 +83,17 @@ A later run on 300 nodes had an IMAP p99 of 324 ms and 5.8% of idle time, so 48a
 
 In that run the base was below 1 in 0.4% of the samples, by an estimate from the gauges, so the allowance should apply for most of an overload.
 
-**On 300 nodes it gained nothing, and the commit "Remove the allowance of a heavy overload" took it out again.** Goodput was 103,564/s with it and 105,316 without, in consecutive runs on the same machines. IMAP's p99 rose from 352 to 446 ms,
+**On 300 nodes it gained nothing, and e55979d0 took it out again.** Goodput was 103,564/s with it, and 105,316 before and 101,093 afterwards without it, on the same machines. IMAP's p99 rose from 352 to 446 ms,
 and that of acknowledgments from 463 to 541. The windows of 9 s had presumably measured a queue that was filling.
+
+## One-core nodes on separate machines
+
+`bench peak --nodes 3 --node-cores 1 --heap-mib 1024 --warm-up 3m --duration 45s` on two-core virtual machines and their disks. Three clusters ran both builds in turn under one generator. All six runs passed.
+
+| First build | b4d3e84c: per core; µs per message | e55979d0 | Ratio |
+|---|---|---|---|
+| e55979d0 | 762; 1,190 | 963; 898 | 1.26 |
+| b4d3e84c | 937; 938 | 1,095; 771 | 1.17 |
+| e55979d0 | 752; 1,192 | 916; 950 | 1.22 |
+
+The target of 1.6 is missed. A message would have to cost a quarter less, and [no part of the profile](jvm-options-screening.md) is that large.

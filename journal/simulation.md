@@ -193,3 +193,7 @@ A second disk is destroyed only once `check-stop` allows it, or every copyset is
 
 A node may halt only if it was declared lost, its state store fails, or its disk fails while it starts.
 An exception that MicroRaft logs as an error, including a failed assertion, fails the run.
+
+## Seeds at the end of the round
+
+Seeds 0 to 11,999 passed on 70801f2e, which differs from the final code by one allowance of admission and a fix of `check-stop`. The target of 100,000 is missed for lack of CPU time.

@@ -89,3 +89,27 @@ A slow CPU thus costs from less than its share to seven points more, and runs di
 
 `bad-day` on 16 nodes, with an overload of 5 minutes, **passed in its one valid run**: 833 legitimate messages/s per core, an oldest message of 6.1 s and an IMAP p99 of 360 ms. The other run had 773, 5.4 s and 440 ms, but its peaks differed by 11%.
 The slow nodes left 66% and 75% of their attempts without a reply.
+
+### After the allowance for idle CPU time
+
+e55979d0, with the same commands on other machines of that kind. `surge` and `storm` ran beside them for 5 minutes on five nodes, once each, since admission had changed.
+
+| Nodes | Peaks | Slow CPU | Short pauses | Long pause | Verdict |
+|---|---|---|---|---|---|
+| 5 | 2,650; 2,528 | **75.6%** | **77.8%** | 78.5% | Failed |
+| 5 | 2,301; 2,659 | | | | Invalid |
+| 5 | 1,865; 2,356 | | | | Invalid |
+| 16 | 7,536; 7,925 | 103% | 104% | 93.1% | Passed |
+| 16 | 7,289; 7,579 | 99.7% | 107% | 102% | Passed |
+| 16 | 6,046; 7,634 | | | | Invalid |
+
+| Scenario | Verdict | Figures |
+|---|---|---|
+| `bad-day`, 16 nodes | Passed | 848 legitimate messages/s per core; oldest message 4.8 s; IMAP p99 313 ms; 79% without a reply on the slow nodes |
+| `surge` | Passed | 99% of peak, and 81% in the worst minute; delivery p99 1.6 s |
+| `storm` | Passed | 105% in the worst minute; 98.2% of the mail with a good history accepted at once |
+
+Over both builds, two of three valid runs passed on five nodes, and three of five on 16. The builds changed places between the sizes, so these runs show no effect of the allowance: the machines' speed varies by more than the verdict's two points.
+
+The failed run also reported a delivery p99 above 30 s, and every run with a slow node has a few samples of 60 s. In that run they came from the probe: with one node per machine, the slow node's generator can ask only that node, which refuses new IMAP sessions.
+The nodes' oldest message was 4.8 s, and the check found the sampled messages. The probe should ask other machines.

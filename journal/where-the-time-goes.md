@@ -418,3 +418,40 @@ Questions, written before the runs. The busiest partition's tail has appeared on
 
 1. Is that tail gone, and what do the smaller savings add?
 2. How much does the ratio to b4d3e84c vary when the builds alternate on the same machines?
+
+### Answers
+
+The same command on 150 three-core AMD EPYC virtual machines, under the generator of 2d5f7d1f. Six valid runs in this order; **each of the four new builds ran once**, and b4d3e84c twice. The last build differs from the round's final code by one fix of `check-stop`.
+
+| | 3bd41fbe | b4d3e84c | 7d0579c3 | 8f85e5d7 | b4d3e84c | e55979d0 |
+|---|---|---|---|---|---|---|
+| What it adds | [Commit priority](commit-priority.md), [IMAP's visits](imap-visits.md) | | [Idle CPU](idle-cpu.md), [call sites](cold-call-sites.md) | A longer queue in the overload | | That queue removed |
+| Verdict | Passed | Failed | Passed | Passed | Failed | Passed |
+| **Legitimate messages/s per core** | **691** | **457** | **683** | **663** | **411** | **593** |
+| Goodput, messages/s | 106,428 | 88,084 | 105,316 | 103,564 | 79,265 | 101,093 |
+| Postponed work, core-seconds | 433 | 6,229 | 470 | 796 | 6,110 | 3,364 |
+| Peak per core | 631 | 472 | 675 | 663 | 421 | 660 |
+| Duration with postponed work; limit, s | 184; 66 | 224; 52 | 184; 66 | 187; 65 | 223; 47 | 204; 63 |
+| Indexed on half; 90%; all nodes, s after the load | 7; 9; 15 | 78; 86; 99 | 7; 10; 15 | 7; 11; 34 | 83; 91; 100 | 7; 11; 24 |
+| Oldest undelivered message, s | 7.1 | 47 | 8.5 | 7.7 | 42 | 7.8 |
+| Oldest unindexed message at the two peaks, s | 19; 25 | 154; 75 | 24; 22 | 143; 27 | 166; 80 | 24; 31 |
+| Acknowledgment: median; p99, ms | 142; 444 | 170; 578 | 142; 463 | 181; 541 | 172; 586 | 143; 461 |
+| IMAP command: median; p99, ms | 57; 324 | 203; 1,516 | 58; 352 | 72; 446 | 209; 1,556 | 59; 365 |
+| Attempts without a reply on slow nodes | 50% | 68% | 55% | 59% | 69% | 53% |
+| CPU µs per message; limit | 1,194; 491 | 1,524; 473 | 1,206; 499 | 1,242; 496 | 1,674; 469 | 1,247; 498 |
+| Steal | 0.4% | 0.3% | 0.5% | 0.7% | 1.1% | 1.1% |
+
+In the last run, half, 90% and all of the nodes had delivered 3, 4 and 6 s after the load, and a delivery took 1.6 s at the median and 2.7 s at p99. The nodes computed for 63% of their allowance and were in the kernel for 24%.
+They waited 0.3% for the disk, and 11% for work or for the machines' network tunnel, which is about half of that. The last node to index was on a machine with 6% of steal time, and the next held the busiest partition.
+
+1. **The tail is gone, and the target of 2 is missed.** The final build has 1.44 times the run of b4d3e84c before it. The means of all runs are 657 and 434, or 1.5 times. The smaller savings are not visible: a higher peak raises the offered load, and so the refusals, from 4.5 to 5.0 per message.
+2. The same machines gave b4d3e84c a tenth less after 50 minutes, so the decline of the new builds may be the hosts'. The guess of 1.7 had used one slow run of b4d3e84c.
+
+**The last run was charged 152 µs per message for [postponed writes](benchmark-method.md#postponed-writes)**, where the other new builds had 11, 0 and 0. Its samples ranged from -278 to 984 µs per mailbox, and no change between those builds postpones a write, so this is probably the noise of that estimate.
+Without the charge the figure would be about 655. The method is unchanged, and 593 stands. The estimate needs more samples.
+
+The index's age still has spikes: each overload of a new build had a report of 86 to 148 s, while samples every 10 s of two of them showed at most 35 s. [Results with one copy](commit-priority.md#what-stands-in-the-way) are the probable cause.
+One or two IMAP sessions a second also fail at the peak, of about 5,000, where b4d3e84c has almost none. They are probably the busiest mailbox's searches (HP1).
+
+**What stands in the way of 2x.** The nodes are busy, at 2.5 times the limit per message, and the profile is flat: scoring 10%, SMTP 8%, client sockets 7%, Raft 6%, and 4-5% each for admission, compression, interrupts, the index's analysis, wake-ups, TLS, the log and the JIT compiler.
+Another quarter of the CPU per message would have to go. Three passes over that profile found about 2 points each ([options](jvm-options-screening.md), [store](state-store-cost.md), [call sites](cold-call-sites.md)). 1,000 nodes did not run again.
