@@ -83,3 +83,11 @@ In the first three trials an index error also ended some of the added sessions e
 - Peers below format 2, which the handshake refuses, and old relays beside new ones.
 - Bulk stores under a power loss or the double faults of the third row: the single writer had not finished filling its folder.
 - User files and LDAP, because the directory was synthetic; the archive, filters, forwarding and the change feed; imports, except those of two single writers in the zone outages.
+
+## A cache that missed changes (QR1, open)
+
+The 12 histories ran again on 2c6ce872 with another seed. Eleven passed. **The one with random double faults on three nodes failed** with 19 `wrong_cache` violations; it reported no other kind.
+It combined network cuts with rolled-back disks. After a resynchronization of 6 s, one cache of a Junk folder had HIGHESTMODSEQ 837 but lacked the changes 832 to 834. Later resynchronizations through all three nodes still lacked two of them.
+The cause is not established: it can be the server's responses or the recorder's client. There is no fix and no test yet.
+
+The 73 untimed scripts passed on that commit. With FS1's fix, 13,808 calls of `check-stop` queued no frame off the event loop; without it, 199 calls queued three and silenced a node.
